@@ -95,7 +95,7 @@ class Engine {
 
   void add_thread(int thread, int socket) {
     rings_[thread] = doorbells_.listen_as_thread(thread);
-    sockets_[thread].emplace(Fd(socket), config_, thread, segment_.status().paths,
+    sockets_[thread].emplace(Fd(socket), config_, thread, segment_.status(),
                              segment_.status().threads[thread].counts);
   }
 

@@ -148,7 +148,6 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology,
   const bool is_virtual = ip.is_loopback() || mtu == kLargestMtu;
   if (is_virtual && settings.offload) mtu = std::min(mtu, kVirtualMtu);
   announcement_.mtu = settings.mtu != 0 ? settings.mtu : mtu;
-  announcement_.address.ip = ip.v4().s_addr;
   gethostname(announcement_.host.data(), announcement_.host.size() - 1);
   announcement_.radix = settings.radix;
   announcement_.driver = settings.driver;
@@ -181,6 +180,8 @@ void EngineStart::configure_rails(EngineConfig& config) const {
   const std::vector<Interface> interfaces =
       topology_.spans_hosts ? list_interfaces() : std::vector<Interface>();
   config.job.rails = static_cast<int>(rails_.size());
+  config.job.is_ipv6 = rails_[0].cards[node_].ip.is_v6();
+  config.job.may_have_many_paths = !rails_[0].cards[node_].ip.is_loopback();
   for (std::size_t rail = 0; rail < rails_.size(); ++rail) {
     const std::vector<Card>& cards = rails_[rail].cards;
     for (std::size_t peer = 0; peer < cards.size(); ++peer) {
@@ -188,7 +189,6 @@ void EngineStart::configure_rails(EngineConfig& config) const {
       config.ends[peer][rail] = {
           card.ip, card_towards(interfaces, cards[node_].ip, card.ip, rails_.size() > 1),
           card.megabits, card.name};
-      config.cards[peer] = config.ends[peer][0].card;
     }
   }
 }

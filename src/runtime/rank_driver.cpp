@@ -53,8 +53,7 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
       node_(node_of(attachment)),
       queues_(*node_.ranks[config_.job.places[rank].local].queues),
       bell_(queues_.caller_bell),
-      socket_(std::move(attachment.socket), config_, kRankSocket, node_.status.paths,
-              queues_.counts),
+      socket_(std::move(attachment.socket), config_, kRankSocket, node_.status, queues_.counts),
       timer_(
           checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")),
       progress_(node_, config_.job.places[rank].local, *attachment.memory,
@@ -266,7 +265,7 @@ void RankDriver::send_obituary() const {
   Fd copy(fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0));
   if (!copy) return;
   Counts counts{};
-  UdpSocket(std::move(copy), config_, kControl, node_.status.paths, counts)
+  UdpSocket(std::move(copy), config_, kControl, node_.status, counts)
       .send(Obituary(node_, clock_now()).datagrams());
 }
 

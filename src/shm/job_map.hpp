@@ -34,6 +34,10 @@ struct JobMap {
   int radix;
   int mtu;
   std::uint64_t heap_bytes;
+  bool is_ipv6;
+  /// Whether switches or bonds may lie between the nodes, so that a source port can change the
+  /// path.
+  bool may_have_many_paths;
   /// How many bytes of datagrams every socket can be relied on to hold.
   std::uint64_t socket_bytes;
   int crowding;         ///< Ranks to a core on the fullest machine, rounded up.

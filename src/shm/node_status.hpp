@@ -7,6 +7,7 @@
 #include "shm/inflow.hpp"
 #include "shm/leavers.hpp"
 #include "shm/link_counts.hpp"
+#include "shm/links.hpp"
 #include "shm/outflow.hpp"
 #include "shm/path_limits.hpp"
 #include "shm/rank_queues.hpp"
@@ -141,6 +142,8 @@ struct NodeStatus {
   /// Under load, as the socket that has last taken data sees it. Votes wait in the same queues.
   alignas(kCacheLine) std::atomic<Duration> usual_round_trip;
   PathLimits paths;
+  std::array<Links, kMaxNodes> links;
+  std::array<LinkEvidence, kMaxNodes> link_evidence;
   std::array<LeastRoundTrip, kMaxNodes> round_trips;
   /// Until when the network profile's rate limit holds the node's link.
   alignas(kCacheLine) std::atomic<Time> uplink_busy_until;

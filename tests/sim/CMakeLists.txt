@@ -3,7 +3,8 @@ find_package(CLI11 REQUIRED)
 # The programs of tests/planted link the same objects.
 add_library(simulator OBJECT campaign.cpp data_path_suites.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
                              network.cpp hearing.cpp idle_talk.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
-                             scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp)
+                             scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp
+                             cards.cpp card_suites.cpp)
 target_link_libraries(simulator PUBLIC landfall_lane landfall_progress PRIVATE CLI11::CLI11)
 
 add_executable(simulate)
@@ -59,6 +60,12 @@ add_replay(prompt cold_start 200600034 204400169)
 add_replay(staggered no_grant_unprompted 401000176)
 add_simulation(prompt 1 300)
 add_simulation(busy 1 400)
+add_simulation(failing_cards 1 300)
+add_simulation(cards_and_faults 1 300)
+add_simulation(dead_paths 1 200)
+add_simulation(card_speeds 1 10)
+add_simulation(returning_card 1 4)
+set_property(TEST sim.card_speeds.1 sim.returning_card.1 APPEND PROPERTY LABELS no-sanitizer)
 add_simulation(stalled_lanes 1 300)
 add_simulation(lent_pages 2 200)
 add_simulation(sliced_sums 3 100)

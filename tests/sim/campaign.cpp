@@ -9,6 +9,7 @@
 #include <ctime>
 #include <map>
 
+#include "card_suites.hpp"
 #include "pages.hpp"
 #include "stage.hpp"
 
@@ -138,6 +139,10 @@ class Runner {
     Dice dice(hash_of(salt, seed));
     suite->run(seed, dice, [&](Scenario scenario) {
       if (!scenario.forced_driver) scenario.forced_driver = campaign_.driver;
+      if (campaign_.rails != 0 && !scenario.has_many_paths) {
+        Dice of_cards(scenario.script_seed);
+        draw_card_troubles(of_cards, scenario, campaign_.rails);
+      }
       has_known_bugs_ = scenario.has_known_bugs;
       if (campaign_.traced) fmt::print("schedule: {}\n", describe(scenario));
       Outcome outcome = simulate(scenario, campaign_.traced);
@@ -153,9 +158,10 @@ class Runner {
   void print_violation(std::size_t trial, std::string_view what,
                        const char* label = "VIOLATION") const {
     const char* driver = campaign_.driver == Driver::lanes ? " --driver lanes" : " --driver ranks";
-    fmt::print("{} {}\n  replay: simulate {} --seed {}{} --trace\n", label, what,
+    fmt::print("{} {}\n  replay: simulate {} --seed {}{}{} --trace\n", label, what,
                campaign_.trials[trial].suite->name, campaign_.trials[trial].seed,
-               campaign_.driver ? driver : "");
+               campaign_.driver ? driver : "",
+               campaign_.rails != 0 ? fmt::format(" --rails {}", campaign_.rails) : "");
     std::fflush(stdout);
   }
 

@@ -6,9 +6,7 @@
 #include "transport/udp/wire.hpp"
 
 namespace landfall::sim {
-namespace {
 
-/// Full-size steps in calm weather, on nodes of equal size.
 Scenario draw_bulk(Dice& dice, int nodes, int ranks_per_node, std::uint64_t block_bytes) {
   const int ranks = nodes * ranks_per_node;
   Scenario scenario = draw_job(dice, ranks, nodes);
@@ -21,8 +19,6 @@ Scenario draw_bulk(Dice& dice, int nodes, int ranks_per_node, std::uint64_t bloc
   scenario.call_bytes = (block_bytes - 8) * ranks * ranks;  // The script adds 8 to each block.
   return scenario;
 }
-
-}  // namespace
 
 void run_overhead(std::uint64_t seed, Dice& dice, const Player& play) {
   constexpr int kRanks = 256;

@@ -4,6 +4,9 @@
 
 namespace landfall::sim {
 
+/// Full-size steps in calm weather, on nodes of equal size.
+Scenario draw_bulk(Dice& dice, int nodes, int ranks_per_node, std::uint64_t block_bytes);
+
 /// In a healthy all-to-all of 256 ranks, all datagrams exceed the blocks' own by under 10%.
 void run_overhead(std::uint64_t seed, Dice& dice, const Player& play);
 /// What is on its way to a node behind a slow port of steady speed drains within 0.25 s.

@@ -32,6 +32,9 @@ int main(int argc, char** argv) {
          },
          "Who moves the blocks (default: each in half of the schedules)")
       ->check(CLI::IsMember({"lanes", "ranks"}));
+  app.add_option("--rails", campaign.rails,
+                 "Give each node so many cards, of which all but one fail")
+      ->check(CLI::Range(1, landfall::kMaxRails));
   app.add_flag("--trace", campaign.traced, "Print every datagram, instruction and fault");
   CLI11_PARSE(app, argc, argv);
 

@@ -63,9 +63,12 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   stage_.record("node {} thread {} to {}: kind {} flags {} number {} offset {}, {} bytes, {:x}",
                 from, thread, datagram.peer, static_cast<int>(header.kind), header.flags,
                 header.number, header.address.offset, datagram.size(), header.crc);
-  if (datagram.size() + kIpAndUdpHeaders > static_cast<std::size_t>(stage_.scenario.mtu)) {
+  if (datagram.size() + stage_.scenario.header_bytes() >
+      static_cast<std::size_t>(stage_.scenario.mtu)) {
     throw Violation("a datagram of {} bytes does not fit the MTU", datagram.size());
   }
+  if (datagram.route != Route{})
+    stage_.record("  on rail {}, flow {}", datagram.route.rail, datagram.route.flow);
   const bool is_rank = thread == kRankSocket;
   const int to = is_rank ? stage_.scenario.node_of[datagram.peer] : datagram.peer;
   if (is_rank && header.kind == Kind::message)
@@ -93,8 +96,10 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
     return stage_.record("  too large");
   const std::optional<Time> crossed = cross_uplink(from, to, datagram.size());
   if (!crossed) return stage_.record("  dropped at the uplink");
-  const std::optional<Time> passed = pass_shallow_ports(from, to, *crossed, datagram.size());
+  std::optional<Time> passed = pass_shallow_ports(from, to, *crossed, datagram.size());
   if (!passed) return stage_.record("  dropped at a shallow port");
+  passed = cards_.pass(from, to, thread, datagram, *passed);
+  if (!passed) return stage_.record("  dropped at a card");
   Packet packet;
   packet.reserve(datagram.size());
   for (const Bytes part : {bytes_of(header), datagram.payload}) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/queue.hpp"
+#include "cards.hpp"
 #include "idle_talk.hpp"
 #include "stage.hpp"
 #include "transport/udp/egress.hpp"
@@ -62,6 +63,7 @@ class Network final : Actor {
   /// `from` is a node, also for a rank's socket.
   void send(int from, int thread, const Outgoing& datagram);
   void cut(const Fault& fault);
+  const Cards& cards() const { return cards_; }
 
   /// How many datagrams have found their socket full.
   std::uint64_t overflows() const;
@@ -104,6 +106,7 @@ class Network final : Actor {
   void damage(Packet& packet);
 
   Stage& stage_;
+  Cards cards_{stage_};
   std::vector<std::array<Socket*, kMaxLanes + 1>> sockets_;
   std::vector<Socket*> rank_sockets_;
   std::vector<Cut> cuts_;

@@ -158,6 +158,15 @@ std::string describe(const Scenario& scenario) {
     text += fmt::format("; ports of {} bit/s that queue {} bytes; {} open sums", weather.port_rate,
                         weather.port_room, scenario.open_sums);
   }
+  if (scenario.rails != 1) text += fmt::format("; {} rails", scenario.rails);
+  if (scenario.is_ipv6) text += "; IPv6";
+  for (const CardTrouble& each : scenario.card_troubles) {
+    text += fmt::format(
+        "; card {} of node {} ({}{}1 of {} paths) has loss {}, MTU {} and rate {} after {} pieces, "
+        "for {} ms every {} ms",
+        each.rail, each.node, each.hits_in ? "in, " : "", each.hits_out ? "out, " : "", each.paths,
+        each.loss, each.mtu, each.rate, each.after_pieces, each.length / 1ms, each.period / 1ms);
+  }
   for (const Fault& fault : scenario.faults) {
     text += fmt::format("; {} (node {})", describe(fault), scenario.node_of[fault.rank]);
   }

@@ -7,6 +7,7 @@
 #include "base/network_profile.hpp"
 #include "dice.hpp"
 #include "landfall/exchange.hpp"
+#include "shm/rails.hpp"
 
 namespace landfall::sim {
 
@@ -86,6 +87,22 @@ struct Fault {
   bool is_harmless() const { return length <= 2s; }
 };
 
+/// What befalls one card, or one of the paths behind it. Some way always joins every two nodes, so
+/// this is no fault: the judges never hear of it, and excuse nothing for it.
+struct CardTrouble {
+  int node = 0;
+  int rail = 0;
+  int paths = 1;  ///< It hits one of so many, among which the source port chooses.
+  bool hits_out = true;
+  bool hits_in = true;
+  double loss = 0;
+  int mtu = 65535;                 ///< Larger packets vanish.
+  std::uint64_t rate = 0;          ///< Bits a second. 0: as it was.
+  std::uint64_t after_pieces = 0;  ///< It begins once the job has sent so many,
+  Duration length = Fault::kForever;
+  Duration period{};  ///< and again each time that this has passed, unless it is zero.
+};
+
 /// Everything about one schedule. The seeds decide the rest.
 struct Scenario {
   std::uint64_t script_seed = 0;
@@ -147,6 +164,12 @@ struct Scenario {
   /// Most buffers are in ordinary memory, and most of those are lent.
   bool lends_pages = false;
 
+  int rails = 1;
+  bool has_many_paths = false;
+  bool is_ipv6 = false;
+  std::array<std::uint64_t, kMaxRails> card_rates = {};  ///< Bits a second, each way. 0: no limit.
+  std::vector<CardTrouble> card_troubles;
+
   Weather weather;
   NetworkProfile profile;  ///< The transport's own impairments, on top of the weather.
   std::vector<Fault> faults;
@@ -165,6 +188,8 @@ struct Scenario {
   Duration time_to_be_heard() const;
   /// The delay of a path so long that it counts like a queue, or zero.
   Duration distance() const { return weather.delay >= 150ms ? weather.delay : Duration{}; }
+  /// Of IP and UDP.
+  std::size_t header_bytes() const { return is_ipv6 ? 48 : 28; }
   int ranks() const { return static_cast<int>(node_of.size()); }
 };
 

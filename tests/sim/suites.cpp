@@ -3,6 +3,7 @@
 #include <array>
 #include <numeric>
 
+#include "card_suites.hpp"
 #include "data_path_suites.hpp"
 #include "failure/contacts.hpp"
 #include "shm/job_map.hpp"
@@ -997,6 +998,8 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"long_haul", 1, run_long_haul},
     {"overhead", 16, run_overhead},
     {"short_queue", 400, run_short_queue},
+    {"card_speeds", 200, run_card_speeds},
+    {"returning_card", 100, run_returning_card},
     {"memory", 16, run_memory},
     {"moments", 8 * 3 * Fault::kTypes, run_moments},
     {"tree", 24, run_tree},
@@ -1062,6 +1065,9 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"pencils", 20'000, run_pencils},
     {"large_pencils", 2000, run_large_pencils},
     {"tellers", 7000, run_tellers, kLateOrWrong, 3},
+    {"failing_cards", 20'000, run_failing_cards},
+    {"cards_and_faults", 20'000, run_cards_and_faults},
+    {"dead_paths", 10'000, run_dead_paths},
     {"busy", 1000, run_busy},
     {"weather", 30'000, run_weather},
 });

@@ -23,6 +23,9 @@ JobMap map_of(const Scenario& scenario, const Script& script) {
   job.nodes = scenario.nodes;
   job.lanes = scenario.lanes;
   job.radix = scenario.radix;
+  job.rails = scenario.rails;
+  job.is_ipv6 = scenario.is_ipv6;
+  job.may_have_many_paths = scenario.has_many_paths;
   job.mtu = scenario.mtu;
   job.heap_bytes = script.heap_bytes;
   job.socket_bytes = scenario.credit_bytes;
@@ -96,6 +99,7 @@ class World final : Actor {
     outcome.length = ended_at_.time_since_epoch();
     outcome.longest_queue = stage_.longest_queue(Time{}, kNever);
     outcome.longest_lull = network_.longest_lull();
+    outcome.untroubled_bytes = network_.cards().untroubled_bytes();
     return outcome;
   }
 

@@ -22,8 +22,9 @@ struct Outcome {
   int not_agreed = 0;
   Duration slowest_error{};
   Duration length{};
-  Duration longest_lull{};   ///< See Network.
-  Duration longest_queue{};  ///< At the slow port.
+  Duration longest_lull{};                                     ///< See Network.
+  Duration longest_queue{};                                    ///< At the slow port.
+  std::array<std::uint64_t, kMaxRails> untroubled_bytes = {};  ///< See Cards.
 };
 
 /// Plays one schedule. The same scenario always gives the same outcome.

@@ -33,10 +33,10 @@ RC_GTEST_PROP(Inbox, TakesEachNumberWithinReachOnce, (std::uint64_t seed)) {
 
 /// An outbox and the inbox of its peer. Each piece has its own number as its offset.
 struct Pair {
-  explicit Pair(std::uint64_t first) : outbox(first, pacer), inbox(first) {}
+  explicit Pair(std::uint64_t first) : outbox(first, pacer, routes), inbox(first) {}
 
   std::uint64_t add(std::uint64_t number, bool is_ordered = false) {
-    outbox.add({Kind::put, is_ordered ? kOrdered : Flag{}, {0, number}}, now,
+    outbox.add({Kind::put, is_ordered ? kOrdered : Flag{}, {0, number}}, {}, now,
                [&](std::uint64_t given, const Piece&) { EXPECT_EQ(given, number); });
     return number;
   }
@@ -56,16 +56,21 @@ struct Pair {
   }
   std::vector<std::uint64_t> resends() {
     std::vector<std::uint64_t> numbers;
-    outbox.resend(now, [&](std::uint64_t number, const Piece& piece, std::size_t /*from*/) {
-      EXPECT_EQ(number, piece.address.offset) << "a resend keeps its number";
-      numbers.push_back(number);
-      return piece.payload().size();
-    });
+    outbox.resend(now,
+                  [&](std::uint64_t number, const Piece& piece, const Outbox::Resend& /*how*/) {
+                    EXPECT_EQ(number, piece.address.offset) << "a resend keeps its number";
+                    numbers.push_back(number);
+                    return piece.payload().size();
+                  });
     return numbers;
   }
 
   Time now = Time{} + std::chrono::hours(1);
   Pacer pacer;
+  Links links{};
+  LinkEvidence evidence{};
+  RailBalancer balancer{links, evidence, 1, 0};
+  Routes routes{balancer, 1};
   Outbox outbox;
   Inbox inbox;
   std::vector<std::uint64_t> done;
@@ -142,7 +147,7 @@ RC_GTEST_PROP(Outbox, SplitsRunsSoThatEachByteIsResentOnlyIfLostAndFinishedOnce,
               .count = static_cast<std::uint8_t>(bytes / kCut),
               .cut = kCut};
     cost += cost_of(run);
-    pair.outbox.add(std::move(run), pair.now, [](std::uint64_t, const Piece&) {});
+    pair.outbox.add(std::move(run), {}, pair.now, [](std::uint64_t, const Piece&) {});
     at += bytes;
   }
   std::vector<int> finished(sending.size());
@@ -157,14 +162,14 @@ RC_GTEST_PROP(Outbox, SplitsRunsSoThatEachByteIsResentOnlyIfLostAndFinishedOnce,
       cost -= cost_of(run);
       for (int i = 0; i < run.count; ++i) ++finished.at(run.address.offset / kCut + i);
     });
-    pair.outbox.resend(pair.now,
-                       [&](std::uint64_t number, const Piece& piece, std::size_t /*from*/) {
-                         RC_ASSERT(piece.address.offset == (number - first) * kCut);
-                         RC_ASSERT(std::ranges::equal(
-                             piece.payload(), Bytes(block).subspan(piece.address.offset, kCut)));
-                         sending.push_back(number);
-                         return kCut;
-                       });
+    pair.outbox.resend(
+        pair.now, [&](std::uint64_t number, const Piece& piece, const Outbox::Resend& /*how*/) {
+          RC_ASSERT(piece.address.offset == (number - first) * kCut);
+          RC_ASSERT(std::ranges::equal(piece.payload(),
+                                       Bytes(block).subspan(piece.address.offset, kCut)));
+          sending.push_back(number);
+          return kCut;
+        });
   }
   RC_ASSERT(finished == std::vector(finished.size(), 1));
   RC_ASSERT(cost == 0U);

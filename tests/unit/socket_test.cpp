@@ -31,7 +31,8 @@ class SocketBesideDeadPeer : public testing::Test {
     Fd fd(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
     const sockaddr_in any_port{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
     checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&any_port), sizeof any_port), "bind");
-    config_->addresses[node] = {any_port.sin_addr.s_addr, {address_of(fd).sin_port}};
+    config_->addresses[node].ports[0] = address_of(fd).sin_port;
+    config_->ends[node][0].ip = IpAddress::loopback();
     return fd;
   }
 
@@ -53,10 +54,10 @@ class SocketBesideDeadPeer : public testing::Test {
   }
 
   std::unique_ptr<EngineConfig> config_ = std::make_unique<EngineConfig>();
-  PathLimits paths_{};
+  std::unique_ptr<NodeStatus> status_ = std::make_unique<NodeStatus>();
   Counts counts_{};
-  UdpSocket self_{open(kSelf), *config_, 0, paths_, counts_};
-  UdpSocket alive_{open(kAlive), *config_, 0, paths_, counts_};
+  UdpSocket self_{open(kSelf), *config_, 0, *status_, counts_};
+  UdpSocket alive_{open(kAlive), *config_, 0, *status_, counts_};
   Fd dead_ = open(kDead);
 };
 

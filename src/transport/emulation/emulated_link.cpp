@@ -47,9 +47,11 @@ void EmulatedLink::impair(const Outgoing& datagram) {
     return;
   }
   Delayed copy{datagram, {datagram.payload.begin(), datagram.payload.end()}};
-  copy.datagram.header = datagram.sealed_header();
-  copy.datagram.is_sealed = true;
-  if (corrupt) flip_bit(copy.datagram.header, copy.payload, random_.next());
+  if (corrupt) {
+    copy.datagram.header = datagram.sealed_header();
+    copy.datagram.is_sealed = true;
+    flip_bit(copy.datagram.header, copy.payload, random_.next());
+  }
   delayed_.emplace(due, std::move(copy));
 }
 

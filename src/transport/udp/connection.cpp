@@ -6,10 +6,11 @@ namespace landfall {
 
 Connection::Connection(int peer, SocketState& socket)
     : socket_(socket),
+      routes_(socket.egress.routes(peer)),
       index_(socket.deadlines.size()),
       account_(socket.credit.account_for(peer)),
       inbox_(socket.first_number),
-      outbox_(socket.first_number, socket.egress.pacer()),
+      outbox_(socket.first_number, socket.egress.pacer(), routes_),
       allowance_(account_.standing),
       windows_(socket.link, socket.first_window),
       accesses_(socket.accesses) {
@@ -23,6 +24,7 @@ void Connection::receive(const Datagram& datagram, const Arrival& arrival) {
   if (header.kind == Kind::probe) {
     socket_.credit.on_demand(account_, header.address.offset);
     if ((header.flags & kFullProbe) != 0) count_full_probe(header.address.source);
+    probes_.flags_received |= header.flags;
     inbox_.notice(header, arrival);
     acks_.answer_at(socket_.now);
   } else if (header.kind != Kind::ack) {
@@ -118,7 +120,14 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
     socket_.link.newest_echo =
         std::max(socket_.link.newest_echo, Path::echo_in(header, socket_.now));
     windows_.on_queueing(path.queueing(), path.is_distance());
-    socket_.egress.meter().on_queueing(socket_.egress.node_of(peer()), 0, path.queueing());
+    socket_.egress.meter().on_queueing(socket_.egress.node_of(peer()), feedback.echo_route().rail, path.queueing());
+  }
+  if ((feedback.flags & Feedback::kHasEcho) != 0) {
+    routes_.on_echo(
+        {feedback.echo_route(), Path::echo_in(header, socket_.now),
+         feedback.waited.is_exact() ? std::optional(Path::way_out_in(header)) : std::nullopt,
+         (feedback.flags & Feedback::kEchoIsOfData) != 0},
+        path.round_trip(), socket_.now);
   }
   outbox_.set_max_payload(socket_.egress.max_payload(peer()));
   if (!outbox_.acknowledge(datagram, Path::echo_in(header, socket_.now), socket_.now,
@@ -243,16 +252,17 @@ void Connection::poll(bool hurry) {
     for (BlockQueue* queue : std::exchange(unanswered_, {}))
       update(*queue, [&] { queue->on_silence(); });
     ++socket_.queues_stopped;
-    send_probe(take_probe());
+    probe_if_due();
   }
   set_deadline();
 }
 
-Feedback Connection::report() {
+Feedback Connection::report(Route route) {
   socket_.credit.review(account_);
   account_.told = account_.covered();
   acks_.on_feedback_sent();
   Feedback feedback = inbox_.report(socket_.now);
+  feedback.set_route(route);
   feedback.demand = static_cast<std::uint32_t>(allowance_.demand());
   feedback.granted = static_cast<std::uint32_t>(account_.granted);
   feedback.standing = static_cast<std::uint32_t>(account_.standing);
@@ -260,12 +270,33 @@ Feedback Connection::report() {
   return feedback;
 }
 
+/// Each probe is answered on the rail that it came by. A peer that has long waited is answered on
+/// all, since each direction may have lost a different one.
 void Connection::send_ack() {
-  Header header{.feedback = report()};
+  Header header;
   Inbox::Bits words;
-  const Bytes bits = inbox_.describe(header, words);
-  socket_.egress.send(peer(), header, socket_.egress.keep(bits));
+  const Bytes bits = socket_.egress.keep(inbox_.describe(header, words));
+  const auto send_on = [&](Route route) {
+    header.feedback.set_route(route);
+    socket_.egress.send(peer(), header, bits);
+  };
+  const std::uint8_t asked = std::exchange(probes_.flags_received, 0);
+  const bool is_answer = inbox_.owes_echo();
+  do {
+    header.feedback = report();
+    const Route echoed = header.feedback.echo_route();
+    const Route back = is_answer ? routes_.on_rail(echoed.rail) : routes_.for_ack(echoed);
+    send_on(back);
+    for (int rail = 0; rail < routes_.rails() && (asked & kFullProbe) != 0; ++rail) {
+      if (rail != back.rail) send_on(routes_.on_rail(rail));
+    }
+  } while (inbox_.owes_echo());
   acks_.on_ack_sent();
+  if ((asked & kSeeksRoute) == 0) return;
+  std::vector<Route> spares;
+  routes_.add_spares(header.feedback.echo_route().rail, spares);
+  std::ranges::for_each(spares, send_on);
+  if ((asked & kHearsNothing) != 0) seek_route();
 }
 
 }  // namespace landfall

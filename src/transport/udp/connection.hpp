@@ -42,6 +42,9 @@ struct SocketState {
   Duration block_ack_delay;
   Duration notice_delay;
   bool is_of_rank = false;
+  /// The flows of many ranks fill all paths by chance, and a firewall would have to track each
+  /// race.
+  bool may_race = false;
   StakeOf stake_of{};  ///< May be empty.
 
   Time now = {};
@@ -55,6 +58,7 @@ struct SocketState {
   Time next_poll = kNever;
   std::uint64_t queues_stopped = 0;  ///< How often a BlockQueue has left room for another.
   Time lossy_until = {};
+  RaceBudget races = {};
   bool has_losses = false;  ///< A connection may be about to resend.
 
   // Of the connection whose turn it is.
@@ -114,6 +118,8 @@ class Connection {
   Time refused_at() const { return windows_.refused_at(); }
   /// Has the peer send an acknowledgment, if the socket's budget for probes allows.
   void ask_for_echo();
+  /// The same on every rail and on spare flows.
+  void seek_route(std::uint8_t more_flags = 0);
 
   /// Sends the acknowledgment and the probe that are due. In a `hurry`, all that it owes is.
   void poll(bool hurry);
@@ -142,7 +148,10 @@ class Connection {
   void count_full_probe(std::uint32_t count);
   bool is_needed() const;
   Path::Probe take_probe();
-  void send_probe(Path::Probe probe);
+  void send_probe(Path::Probe probe, std::span<const Route> routes, std::uint8_t flags = 0);
+  void probe_if_due();
+  void send_small_probe();
+  void scout();
   void on_black_hole(const BlackHole& hole);
 
   bool has_unsent() const;
@@ -165,10 +174,11 @@ class Connection {
   std::uint64_t queued(std::uint64_t most);
   void announce() { allowance_.want(queued(allowance_.lookahead())); }
   void launch_all(std::vector<Piece>& pieces);
-  void launch(Piece piece) { launch(std::span(&piece, 1), report()); }
+  void launch(Piece piece) { launch(std::span(&piece, 1), report_for({&piece, 1})); }
   void launch(std::span<Piece> pieces, const Feedback& feedback);
   std::optional<Bytes> payload_of(std::span<const Piece> pieces);
-  Feedback report();
+  Feedback report(Route route = {});
+  Feedback report_for(std::span<const Piece> pieces);
 
   /// Every change to what a queue has out goes through here, since the windows depend on it.
   template <class Change>
@@ -179,6 +189,7 @@ class Connection {
   }
 
   SocketState& socket_;
+  Routes& routes_;
   std::size_t index_;  ///< In the socket's deadlines.
   bool in_rotation_ = false;
 
@@ -218,6 +229,7 @@ class Connection {
     std::uint64_t sent = 0;
     std::uint32_t full_sent = 0;
     std::uint32_t full_received = 0;  ///< By the peer's count.
+    std::uint8_t flags_received = 0;  ///< Since the last answer.
   } probes_;
 };
 

@@ -1,6 +1,11 @@
 #include "transport/udp/connection.hpp"
 
 namespace landfall {
+namespace {
+
+constexpr std::array<std::byte, kTrainBytes> kZeroes = {};
+
+}  // namespace
 
 /// Counts a full probe that arrives after several were lost. That happens again and again only in
 /// an overload: a dead link delivers no probe, and a cut that heals delivers one such.
@@ -57,32 +62,68 @@ Path::Probe Connection::take_probe() {
   return budget.take_small(now) ? Path::Probe::small : Path::Probe::none;
 }
 
+void Connection::probe_if_due() {
+  const Path::Probe probe = take_probe();
+  if (probe == Path::Probe::none) return;
+  const bool is_long_silent = probe == Path::Probe::full && socket_.egress.pacer().rate() == 0;
+  const std::vector<Route> routes = routes_.for_probe(is_long_silent, socket_.now);
+  send_probe(probe, routes, std::ssize(routes) > routes_.rails() ? kSeeksRoute | kHearsNothing : 0);
+}
+
 void Connection::on_black_hole(const BlackHole& hole) {
   socket_.egress.on_black_hole(peer(), hole, path().round_trip());
   outbox_.path().on_progress(socket_.now);  // The next try deserves a quick answer.
 }
 
 void Connection::ask_for_echo() {
-  if (socket_.egress.probes().take_small(socket_.now)) send_probe(Path::Probe::small);
+  if (socket_.egress.probes().take_small(socket_.now)) send_small_probe();
+}
+
+void Connection::seek_route(std::uint8_t more_flags) {
+  send_probe(Path::Probe::small, routes_.for_probe(true, socket_.now), kSeeksRoute | more_flags);
+}
+
+void Connection::send_small_probe() {
+  const Route route = routes_.for_pieces(0, socket_.now);
+  send_probe(Path::Probe::small, {&route, 1});
+}
+
+void Connection::scout() {
+  const bool were_queued =
+      socket_.may_race && path().queueing() > kStandingQueue && socket_.egress.pacer().rate() == 0;
+  const auto [aim, routes] = routes_.scout(were_queued, socket_.races, socket_.now);
+  if (routes.empty()) return;
+  if (aim == Routes::Scouting::Aim::speed) {
+    Header header{.kind = Kind::probe, .flags = kOnlyPads};
+    header.feedback.set_route(routes[0]);
+    const std::size_t cut = socket_.egress.max_payload(peer());
+    socket_.egress.send_run(peer(), header,
+                            Bytes(kZeroes).first(kTrainBytes / (sizeof header + cut) * cut), cut);
+  }
+  send_probe(Path::Probe::small, routes,
+             aim == Routes::Scouting::Aim::life ? kSeeksRoute | kHearsNothing : 0);
 }
 
 /// A full probe is only as large as a datagram that every path must take.
-void Connection::send_probe(Path::Probe probe) {
-  static constexpr std::array<std::byte, kSmallestMtu - kIpAndUdpHeaders - sizeof(Header)> kZeroes =
-      {};
-  if (probe == Path::Probe::none) return;
+void Connection::send_probe(Path::Probe probe, std::span<const Route> routes, std::uint8_t flags) {
   if (const auto hole = outbox_.take_suspected_hole()) on_black_hole(*hole);
   const bool full = probe == Path::Probe::full;
   announce();
   allowance_.on_demand_sent();
-  socket_.egress.send(
-      peer(),
-      {.kind = Kind::probe,
-       .flags = full ? std::uint8_t{kFullProbe} : std::uint8_t{},
-       .number = ++probes_.sent,
-       .address = {.offset = allowance_.demand(), .source = full ? ++probes_.full_sent : 0},
-       .feedback = report()},
-      Bytes(kZeroes).first(full ? std::min(outbox_.largest_payload(), kZeroes.size()) : 0));
+  Header header{
+      .kind = Kind::probe,
+      .number = ++probes_.sent,
+      .address = {.offset = allowance_.demand(), .source = full ? ++probes_.full_sent : 0},
+      .feedback = report()};
+  const std::size_t size =
+      full ? std::min(outbox_.largest_payload(), socket_.egress.sure_payload()) : 0;
+  for (const Route route : routes) {
+    // A spare flow gets a small one, so that it adds little to an overload.
+    const bool is_full = full && route == routes_.on_rail(route.rail);
+    header.flags = flags | (is_full ? kFullProbe : 0);
+    header.feedback.set_route(route);
+    socket_.egress.send(peer(), header, Bytes(kZeroes).first(is_full ? size : 0));
+  }
 }
 
 }  // namespace landfall

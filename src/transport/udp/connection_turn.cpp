@@ -66,6 +66,7 @@ void Connection::send_free(Piece piece) {
   if (socket_.is_lossy()) piece.flags |= kAckNow;
   if (piece.kind == Kind::message && free_pieces_.empty() && has_room()) {
     launch(std::move(piece));
+    if (routes_.rails() != 1) scout();
   } else {
     free_pieces_.push(std::move(piece));
   }
@@ -105,6 +106,7 @@ std::size_t Connection::take_turn() {
   for (; !free_pieces_.empty() && has_room(); launch(free_pieces_.pop()))
     sent += size_of(free_pieces_.front());
   if (acks_.is_owed()) send_ack();
+  if (sent != 0) scout();
   may_have_credit_ = !is_starved_ || sent != 0;
   // A turn that the windows or the pacer end early must not stop the timer that asks again.
   is_starved_ |= was_starved && allowance_.in_flight() == 0 && !allowance_.has_grant();
@@ -117,20 +119,22 @@ std::size_t Connection::resend() {
   // While other pieces arrive, no probe is sent that would look into this.
   if (const auto hole = outbox_.take_sure_hole()) on_black_hole(*hole);
   std::size_t sent = 0;
-  outbox_.resend(socket_.now, [&](std::uint64_t number, const Piece& piece, std::size_t from) {
-    socket_.lossy_until = socket_.now + kLossMemory;
-    if (from == 0) {
-      socket_.counts.resent.add();
-      socket_.egress.meter().on_loss(socket_.egress.node_of(peer()), 0);
-      windows_.on_loss(cost_of(piece));
-    }
-    const std::optional<Bytes> payload = payload_of(std::span(&piece, 1));
-    if (!payload) return piece.payload().size();
-    const std::size_t to =
-        socket_.egress.resend(peer(), header_of(number, piece, report(), kAckNow), *payload, from);
-    sent += sizeof(Header) + to - std::min(from, to);
-    return to;
-  });
+  outbox_.resend(
+      socket_.now, [&](std::uint64_t number, const Piece& piece, const Outbox::Resend& how) {
+        const std::size_t from = how.from;
+        socket_.lossy_until = socket_.now + kLossMemory;
+        if (from == 0) {
+          socket_.counts.resent.add();
+          socket_.egress.meter().on_loss(socket_.egress.node_of(peer()), how.lost_on.rail);
+          if (!how.was_overtaken) windows_.on_loss(cost_of(piece));
+        }
+        const std::optional<Bytes> payload = payload_of(std::span(&piece, 1));
+        if (!payload) return piece.payload().size();
+        const std::size_t to = socket_.egress.resend(
+            peer(), header_of(number, piece, report(how.route), kAckNow), *payload, from);
+        sent += sizeof(Header) + to - std::min(from, to);
+        return to;
+      });
   return sent;
 }
 
@@ -324,7 +328,7 @@ void Connection::ask_for_credit(std::uint64_t cost) {
                              !block_queues_.front()->has_notice && cost <= allowance_.standing();
   if (allowance_.has_asked_for(cost) || awaits_notice) return;
   outbox_.path().on_send(socket_.now);
-  send_probe(Path::Probe::small);
+  send_small_probe();
 }
 
 void Connection::spend(std::uint64_t cost) {
@@ -340,10 +344,16 @@ std::uint64_t Connection::queued(std::uint64_t most) {
   return std::min(cost, most);
 }
 
+Feedback Connection::report_for(std::span<const Piece> pieces) {
+  std::uint64_t bytes = 0;
+  for (const Piece& piece : pieces) bytes += piece.count * size_of(piece);
+  return report(routes_.for_pieces(bytes, socket_.now));
+}
+
 /// A call of a reader is costly, so all its pieces in a row share one.
 void Connection::launch_all(std::vector<Piece>& pieces) {
   if (pieces.empty()) return;
-  const Feedback feedback = report();
+  const Feedback feedback = report_for(pieces);
   for (std::span rest(pieces); !rest.empty();) {
     std::size_t count = 1;
     BlockReader* reader = rest[0].reader;
@@ -364,12 +374,13 @@ void Connection::launch(std::span<Piece> pieces, const Feedback& feedback) {
       ++prompt_pieces_;
       socket_.one_sided_out += cost_of(piece);
     }
-    outbox_.add(std::move(piece), socket_.now, [&](std::uint64_t number, const Piece& added) {
-      if (!payloads) return;
-      socket_.egress.send_run(peer(), header_of(number, added, feedback), payloads->first(size),
-                              added.largest());
-      payloads = payloads->subspan(size);
-    });
+    outbox_.add(std::move(piece), feedback.route(), socket_.now,
+                [&](std::uint64_t number, const Piece& added) {
+                  if (!payloads) return;
+                  socket_.egress.send_run(peer(), header_of(number, added, feedback),
+                                          payloads->first(size), added.largest());
+                  payloads = payloads->subspan(size);
+                });
   }
 }
 

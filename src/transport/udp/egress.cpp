@@ -32,18 +32,42 @@ void Egress::begin(Time now) {
   link_.begin(now);
 }
 
+Routes& Egress::routes(int peer) {
+  const int node = node_of(peer);
+  const int rails = std::max(node_.job.rails, 1);
+  NodeStatus& status = node_.status;
+  const auto balancer = balancers_
+                            .try_emplace(node, status.links[node], status.link_evidence[node],
+                                         rails, (self_ + thread_ + node) % rails)
+                            .first;
+  const int flows = node_.job.may_have_many_paths ? kMaxFlows : 1;
+  return routes_.try_emplace(peer, balancer->second, flows).first->second;
+}
+
+std::optional<int> Egress::known_peer_after(int peer) const {
+  if (routes_.empty()) return std::nullopt;
+  const auto next = routes_.upper_bound(peer);
+  return (next == routes_.end() ? routes_.begin() : next)->first;
+}
+
 Outgoing Egress::stamp(int peer, const Header& header, Bytes payload, bool takes_trains) const {
   Outgoing datagram{header, payload, peer, takes_trains};
+  datagram.route = header.feedback.route();
   datagram.header.stamp = stamp_of(now_);
   datagram.header.wall_stamp = QueueMeter::wall_stamp(node_.status, now_);
   return datagram;
 }
 
 void Egress::send(int peer, const Header& header, Bytes payload, int most_mtu) {
-  PathLimits::Limit path = limit(peer);
-  path.mtu = std::min(path.mtu, most_mtu);
+  const PathLimits::Limit path = limit(peer, most_mtu);
   Outgoing datagram = stamp(peer, header, payload, path.takes_trains);
-  send_within(datagram, path.mtu);
+  if (header.kind < Kind::heartbeat) return send_within(datagram, path.mtu);
+  const Routes& all = routes(peer);
+  for (int rail = 0; rail < all.rails(); ++rail) {
+    datagram.route = all.on_rail(rail);
+    datagram.header.feedback.set_route(datagram.route);
+    send_within(datagram, path.mtu);
+  }
 }
 
 void Egress::send_run(int peer, const Header& header, Bytes payload, std::size_t cut) {
@@ -109,7 +133,7 @@ void Egress::send_whole(Outgoing& datagram) {
   address(datagram.header, datagram.payload, node_.job.key, self_, datagram.peer, thread_);
   counts_.datagrams.add();
   counts_.udp_bytes.add(datagram.size());
-  meter_.on_send(node_of(datagram.peer), 0, datagram.size());
+  meter_.on_send(node_of(datagram.peer), datagram.route.rail, datagram.size());
   link_.send(datagram);
 }
 

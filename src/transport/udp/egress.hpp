@@ -1,12 +1,14 @@
 #pragma once
 
 #include <climits>
+#include <map>
 
 #include "shm/node.hpp"
 #include "transport/emulation/emulated_link.hpp"
 #include "transport/udp/fetched_payloads.hpp"
 #include "transport/udp/mtu_search.hpp"
 #include "transport/udp/probe_budget.hpp"
+#include "transport/udp/routes.hpp"
 
 namespace landfall {
 
@@ -20,6 +22,8 @@ class Egress {
   /// Sets the time of the sends that follow, and makes pending what was delayed until then.
   void begin(Time now);
   /// `payload` must last until clear(). No packet exceeds `most_mtu`, whatever the path may take.
+  /// What belongs to no connection, such as a heartbeat, leaves on every rail. All else takes the
+  /// route in its header.
   void send(int peer, const Header& header, Bytes payload = {}, int most_mtu = INT_MAX);
   /// Sends `payload` in datagrams of `cut` bytes, whose numbers and offsets go on from `header`.
   void send_run(int peer, const Header& header, Bytes payload, std::size_t cut);
@@ -42,6 +46,13 @@ class Egress {
     return node_.status.is_spared[node_of(peer)].load(std::memory_order_relaxed);
   }
   LinkMeter& meter() { return meter_; }
+  /// What every path must take in one datagram.
+  std::size_t sure_payload() const {
+    return kSmallestMtu - kIpAndUdpHeaders - extra_header_bytes(node_.job) - sizeof(Header);
+  }
+  Routes& routes(int peer);
+  /// The next after `peer`, in a circle, of all that it has sent to.
+  std::optional<int> known_peer_after(int peer) const;
   Pacer& pacer() { return pacer_; }
   Random& random() { return random_; }
   ProbeBudget& probes() { return probes_; }
@@ -60,7 +71,11 @@ class Egress {
   Time deadline() const { return std::min(link_.deadline(), pacer_.deadline()); }
 
  private:
-  PathLimits::Limit limit(int peer) const { return mtus_.limit(node_of(peer), now_, pacer_); }
+  /// With the MTU that would leave IPv4 as much payload.
+  PathLimits::Limit limit(int peer, int most_mtu = INT_MAX) const {
+    const PathLimits::Limit path = mtus_.limit(node_of(peer), now_, pacer_);
+    return {std::min(path.mtu, most_mtu) - extra_header_bytes(node_.job), path.takes_trains};
+  }
   Outgoing stamp(int peer, const Header& header, Bytes payload, bool takes_trains) const;
   void send_within(Outgoing& datagram, int mtu);
   void send_fragments(const Outgoing& whole, int mtu);
@@ -78,6 +93,8 @@ class Egress {
   Random random_;
   Pacer pacer_;
   ProbeBudget probes_;
+  std::map<int, RailBalancer> balancers_;  ///< By node.
+  std::map<int, Routes> routes_;           ///< By peer.
   Time now_;
 };
 

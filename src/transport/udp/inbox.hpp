@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "transport/udp/wire.hpp"
 
@@ -33,23 +34,39 @@ class Inbox {
   std::uint64_t next() const { return next_; }
   bool has_gap() const { return end_ != next_; }
 
+  /// One report echoes one route.
   Feedback report(Time now);
+  /// Whether a probe on some route has yet to be echoed.
+  bool owes_echo() const;
   /// Makes `header` an acknowledgment, and returns its payload, which lies in `words`.
   Bytes describe(Header& header, Bits& words);
 
  private:
+  /// The newest datagram that has come by one route.
+  struct Sighting {
+    Arrival arrival;
+    std::uint32_t stamp = 0;
+    Route route;
+    bool is_data = false;
+    bool is_asked = false;  ///< It or an earlier one is a probe.
+    bool is_echoed = false;
+  };
+
   bool has(std::uint64_t number) const {
     return (seen_[number / 64 % seen_.size()] >> number % 64 & 1) != 0;
   }
   std::uint64_t& word_of(std::uint64_t number) { return seen_[number / 64 % seen_.size()]; }
-  std::uint32_t see_stamp(std::uint32_t stamp, const Arrival& arrival);
+  std::uint32_t see(const Header& header, const Arrival& arrival);
+  void see_other_route(Sighting sighting);
+  Sighting take_echo();
 
   std::uint64_t next_;
   std::uint64_t end_;               ///< One past the highest number.
   std::uint64_t newest_probe_ = 0;  ///< A late copy of a full probe proves nothing.
-  std::uint32_t newest_stamp_ = 0;
   std::uint32_t lateness_ = 0;
-  std::optional<Arrival> newest_arrival_;
+  std::optional<Sighting> newest_;
+  std::vector<Sighting> unechoed_;  ///< Of the other routes.
+  bool echoed_newest_last_ = false;
   bool owes_full_answer_ = false;
   Bits seen_ = {};  ///< A ring of bits for the numbers above next_.
 };

@@ -8,6 +8,8 @@ namespace {
 /// Beyond these a sender loses its oldest, as on any network. Never its only one: paced fragments
 /// come far apart, with those of all other senders in between.
 constexpr std::size_t kMostPartials = 256;
+/// An older copy passes, like any that the network makes.
+constexpr std::size_t kMostRecentNumbers = 64;
 
 }  // namespace
 
@@ -20,7 +22,17 @@ std::optional<Datagram> Ingress::open(Bytes bytes) {
   const Header& header = datagram->header;
   if (header.kind == Kind::ack) probes_.on_answer(header.sender, (header.flags & kFullProbe) != 0);
   if ((header.flags & kFragment) != 0) datagram = join(*datagram);
+  if (job_.rails > 1 && datagram && is_copy(datagram->header)) datagram.reset();
   return datagram;
+}
+
+bool Ingress::is_copy(const Header& header) {
+  if (header.kind != Kind::heartbeat && header.kind != Kind::alarm) return false;
+  std::deque<std::uint64_t>& recent = recent_numbers_[header.sender];
+  if (std::ranges::count(recent, header.number) != 0) return true;
+  if (recent.size() == kMostRecentNumbers) recent.pop_front();
+  recent.push_back(header.number);
+  return false;
 }
 
 std::optional<Datagram> Ingress::join(const Datagram& fragment) {

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "transport/udp/probe_budget.hpp"
@@ -10,7 +11,8 @@
 namespace landfall {
 
 /// The way into one thread: checks each datagram, and joins the fragments of those that were cut to
-/// size before their path's MTU shrank.
+/// size before their path's MTU shrank. Of a heartbeat or alarm that comes on several rails, it
+/// passes the first.
 class Ingress {
  public:
   /// `self` is a node, or with kRankSocket a rank.
@@ -36,6 +38,7 @@ class Ingress {
   };
 
   std::optional<Datagram> join(const Datagram& fragment);
+  bool is_copy(const Header& header);
 
   const JobMap& job_;
   int self_;
@@ -44,6 +47,7 @@ class Ingress {
   ProbeBudget& probes_;
   std::deque<Partial> partials_;
   std::vector<std::byte> joined_;
+  std::map<int, std::deque<std::uint64_t>> recent_numbers_;  ///< Of those, by sender.
 };
 
 }  // namespace landfall

@@ -74,7 +74,8 @@ void MtuSearch::on_black_hole(int node, const BlackHole& hole, Duration round_tr
   Limit path = limit(node, now, pacer);
   const bool is_paced = pacer.rate() != 0;
   const int lost = std::min(
-      path.mtu, static_cast<int>(hole.largest_payload + sizeof(Header) + kIpAndUdpHeaders));
+      path.mtu, static_cast<int>(hole.largest_payload + sizeof(Header) + kIpAndUdpHeaders) +
+                    extra_header_bytes(job_));
   if (is_paced || hole.wasted != Duration{}) {
     path = safest(path);  // There is no time to try each step, and no speed to lose.
   } else if (path.takes_trains && (hole.were_many || lost == path.mtu) &&

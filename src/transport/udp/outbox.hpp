@@ -7,6 +7,7 @@
 #include "transport/udp/mtu_search.hpp"
 #include "transport/udp/path.hpp"
 #include "transport/udp/piece.hpp"
+#include "transport/udp/routes.hpp"
 
 namespace landfall {
 
@@ -16,8 +17,16 @@ namespace landfall {
 /// a part of it arrives or is lost.
 class Outbox {
  public:
+  struct Resend {
+    std::size_t from;  ///< The first byte that has yet to leave.
+    Route route;
+    Route lost_on;
+    bool was_overtaken;  ///< Its route has failed, which says nothing of congestion.
+  };
+
   /// Resends wait for the `pacer`.
-  Outbox(std::uint64_t first_number, Pacer& pacer) : first_(first_number), pacer_(pacer) {}
+  Outbox(std::uint64_t first_number, Pacer& pacer, Routes& routes)
+      : first_(first_number), pacer_(pacer), routes_(routes) {}
 
   bool empty() const { return entries_.empty(); }
   std::size_t size() const { return entries_.size(); }
@@ -39,15 +48,15 @@ class Outbox {
 
   /// Calls send(number, piece).
   template <class Send>
-  void add(Piece&& piece, Time now, Send send) {
+  void add(Piece&& piece, Route route, Time now, Send send) {
     const std::size_t index = entries_.size();
     entries_.extend(piece.count);
-    travelling_ += piece.count;
     path_.on_send(now);
     path_.set_held(false);
     holes_.on_send(piece.largest());
     send(first_ + index, piece);
-    entries_[index] = {std::move(piece), now};
+    entries_[index] = {std::move(piece), now, route};
+    start_travelling(entries_[index]);
   }
 
   /// A larger piece travels in fragments, and its loss says less: any one of them may be missing.
@@ -74,7 +83,7 @@ class Outbox {
     if (answered != kNever) path_.on_life(answered, now);
     read_bits(feedback.next / 64 * 64, bits, now, done);
     const bool is_whole = is_ack || (feedback.flags & Feedback::kHasGap) == 0;
-    if (is_whole && find_losses(echo, now)) pacer_.on_lost_resend();
+    if (is_whole && find_losses(echo, feedback.echo_route(), now)) pacer_.on_lost_resend();
     pacer_.on_outcomes(arrivals_, losses_, now);
     path_.set_held(travelling_ == 0 && !lost_.empty());
     return true;
@@ -94,8 +103,8 @@ class Outbox {
     for (std::size_t i = 0; i < entries_.size(); ++i) shorten(i, 1);
   }
 
-  /// Calls send(number, piece, from) for each lost piece, which returns up to which byte it has now
-  /// sent that, until it has sent all. A piece keeps its number, so it lands only once.
+  /// Calls send(number, piece, Resend) for each lost piece, which returns up to which byte it has
+  /// now sent that, until it has sent all. A piece keeps its number, so it lands only once.
   template <class Send>
   void resend(Time now, Send send) {
     while (!lost_.empty()) {
@@ -108,11 +117,14 @@ class Outbox {
         // Most losses are mended by one resend, which is not worth a copy.
         if (std::exchange(entry.resent, true)) entry.piece.freeze();
         path_.on_send(now);
-        resent_bytes_ = send(lost_.front(), entry.piece, resent_bytes_);
+        const Route route = routes_.for_resend(entry.route, entry.resends);
+        resent_bytes_ = send(lost_.front(), entry.piece,
+                             Resend{resent_bytes_, route, entry.route, entry.was_overtaken});
         if (resent_bytes_ < entry.piece.payload().size()) continue;
-        ++travelling_;
-        repeats_ += entry.is_repeat ? 1 : 0;
         entry.sent = now;
+        entry.route = route;
+        entry.resends += entry.resends < UINT8_MAX ? 1 : 0;
+        start_travelling(entry);
       }
       lost_.pop();
       resent_bytes_ = 0;
@@ -140,21 +152,33 @@ class Outbox {
   struct Entry {
     Piece piece;
     Time sent;  ///< kNever while it waits in lost_.
+    Route route = {};
     bool arrived = false;
+    std::uint16_t each_bytes = 0;  ///< What its route was charged for each datagram.
     bool resent = false;
     bool is_repeat = false;  ///< It needs no window, and has been resent before.
+    bool was_overtaken = false;
     std::uint8_t losses = 0;
+    std::uint8_t resends = 0;
 
+    std::uint64_t bytes() const { return std::uint64_t{each_bytes} * piece.count; }
     bool is_ordered() const { return (piece.flags & kOrdered) != 0; }
     /// The peer holds an ordered piece until the gap below it closes.
     bool is_done() const { return arrived && !is_ordered(); }
+  };
+
+  /// The last piece on a rail that an acknowledgment has shown beyond a gap.
+  struct Passed {
+    Route route;
+    Time sent = Time::min();
   };
 
   /// The entry at `index`, split if it has more than `most` pieces.
   Entry& shorten(std::size_t index, std::size_t most) {
     Entry& entry = entries_[index];
     if (entry.piece.count > most)
-      entries_[index + most] = {entry.piece.split(most), entry.sent, entry.arrived};
+      entries_[index + most] = {entry.piece.split(most), entry.sent, entry.route, entry.arrived,
+                                entry.each_bytes};
     return entry;
   }
 
@@ -176,7 +200,15 @@ class Outbox {
     return pacer_.admits(now);
   }
 
+  void start_travelling(Entry& entry) {
+    entry.each_bytes = static_cast<std::uint16_t>(entry.piece.largest());
+    routes_.on_send(entry.route, entry.bytes(), entry.piece.count);
+    travelling_ += entry.piece.count;
+    repeats_ += entry.is_repeat ? 1 : 0;
+  }
+
   void stop_travelling(const Entry& entry) {
+    routes_.on_gone(entry.route, entry.bytes());
     travelling_ -= entry.piece.count;
     repeats_ -= entry.is_repeat ? 1 : 0;
   }
@@ -206,6 +238,8 @@ class Outbox {
         shorten(number - first_, alike);
       }
       if (!entry.arrived && has(number)) {
+        if (!entry.resent && entry.sent != kNever)
+          passed_[entry.route.rail] = {entry.route, entry.sent};
         on_arrival(entry);
         highest_arrived_ = std::max(highest_arrived_, number);
         path_.on_progress(now);
@@ -215,29 +249,52 @@ class Outbox {
     }
   }
 
-  /// True if a resend was among them.
-  bool find_losses(Time echo, Time now) {
+  void declare_lost(std::size_t index) {
+    Entry& entry = entries_[index];
+    entry.sent = kNever;
+    lost_.push(first_ + index);
+    stop_travelling(entry);
+  }
+
+  void on_loss(std::size_t index, Time now) {
+    Entry& entry = shorten(index, 1);
+    if (entry.piece.payload().size() <= max_payload_) {
+      ++losses_;
+    } else {
+      pacer_.on_incomplete(entry.sent);
+    }
+    holes_.on_loss(entry.piece.payload().size(), ++entry.losses, entry.resent, entry.sent, now);
+    routes_.on_loss(entry.route, entry.sent, now);
+    if (entry.is_repeat) repeat_window_ = std::max(repeat_window_ * 7 / 8, kLeastRepeatWindow);
+    entry.was_overtaken = false;
+    declare_lost(index);
+  }
+
+  /// True if a resend was among them. Routes differ in their queues, so a datagram that came by
+  /// another must have left much later to prove a loss.
+  bool find_losses(Time echo, Route echoed, Time now) {
     Time suspect = kNever;
     bool is_again = false;
     for (std::size_t i = 0; i < entries_.size(); i += entries_[i].piece.count) {
       Entry& entry = entries_[i];
       if (entry.arrived || entry.sent == kNever) continue;
-      if (entry.sent + path_.reorder_allowance() < echo) {
-        shorten(i, 1);
-        if (entry.piece.payload().size() <= max_payload_) {
-          ++losses_;
-        } else {
-          pacer_.on_incomplete(entry.sent);
-        }
-        holes_.on_loss(entry.piece.payload().size(), ++entry.losses, entry.resent, entry.sent, now);
-        entry.sent = kNever;
-        lost_.push(first_ + i);
-        stop_travelling(entry);
-        if (entry.is_repeat) repeat_window_ = std::max(repeat_window_ * 7 / 8, kLeastRepeatWindow);
+      const Passed& last = passed_[entry.route.rail];
+      const Time passed = entry.route == echoed       ? echo
+                          : last.route == entry.route ? last.sent
+                                                      : Time::min();
+      const Time limit = entry.sent + path_.reorder_allowance();
+      if (limit < passed) {
+        on_loss(i, now);
         is_again |= entry.resent;
+      } else if (limit < echo &&
+                 echo - limit > routes_.patience(entry.route, echoed, path_.round_trip())) {
+        routes_.on_overtaken(entry.route, entry.sent, echo);
+        shorten(i, 1).was_overtaken = true;
+        declare_lost(i);
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
-        suspect = std::min(suspect, entry.sent);
-      } else if (!entry.resent) {
+        if (last.route == entry.route && (routes_.rails() == 1 || entry.sent <= last.sent))
+          suspect = std::min(suspect, entry.sent);
+      } else if (!entry.resent && limit >= echo) {
         break;  // All later ones were sent later still.
       }
     }
@@ -259,7 +316,9 @@ class Outbox {
   std::size_t max_payload_ = kTrainBytes;
   BlackHoleDetector holes_;
   Path path_;
+  std::array<Passed, kMaxRails> passed_ = {};
   Pacer& pacer_;
+  Routes& routes_;
 };
 
 }  // namespace landfall

@@ -57,10 +57,14 @@ bool Path::on_feedback(const Header& header, const Arrival& arrival) {
   return true;
 }
 
-void Path::time_queue(const Header& header, Duration in_network) {
+std::uint32_t Path::way_out_in(const Header& header) {
   const Feedback& feedback = header.feedback;
   const auto at_peer = (feedback.waited.get() + feedback.held.get()) / microseconds(1);
-  const std::uint32_t way_out = header.stamp - static_cast<std::uint32_t>(at_peer) - feedback.echo;
+  return header.stamp - static_cast<std::uint32_t>(at_peer) - feedback.echo;
+}
+
+void Path::time_queue(const Header& header, Duration in_network) {
+  const std::uint32_t way_out = way_out_in(header);
   least_in_network_ = std::min(least_in_network_, in_network);
   // The clocks drift apart, but the way out cannot have grown by more than the round trip has.
   queueing_ =

@@ -29,6 +29,8 @@ class Path {
   }
   /// When the newest datagram that the peer has seen was sent, or the beginning of time.
   static Time echo_in(const Header& header, Time now);
+  /// From then until it reached the peer's socket, in microseconds, plus the offset of the clocks.
+  static std::uint32_t way_out_in(const Header& header);
   /// True if that is news, and so has timed the path anew.
   bool on_feedback(const Header& header, const Arrival& arrival);
   /// Something new was acknowledged or granted.

@@ -38,6 +38,12 @@ inline constexpr Duration kLossMemory = std::chrono::seconds(1);
 /// Timers this close share one look at all connections.
 inline constexpr Duration kTimerGrain = std::chrono::microseconds(100);
 
+// Routes.
+/// Ranks race their flows only on a node with so few of them.
+inline constexpr std::size_t kMostRacingRanks = 2;
+/// How often a node that goes unheard tries a spare flow. Seven tries fit well into a harmless gap.
+inline constexpr Duration kSeekPeriod = std::chrono::milliseconds(50);
+
 // Credit.
 /// What a put costs beyond its bytes: a socket charges this much for even the smallest datagram.
 inline constexpr std::uint64_t kCostPerPut = 768;

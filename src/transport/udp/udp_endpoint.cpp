@@ -47,6 +47,7 @@ UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink,
               .block_ack_delay = node.job.small_step(),
               .notice_delay = node.job.small_step() / 4,
               .is_of_rank = config_.thread == kRankSocket,
+              .may_race = config_.thread != kRankSocket || node.ranks.size() <= kMostRacingRanks,
               .stake_of = config_.stake_of},
       transit_(node.job.socket_bytes) {}
 
@@ -120,8 +121,9 @@ void UdpEndpoint::receive(Bytes bytes, Duration waited) {
 void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   const Header& header = datagram.header;
   if (header.kind > Kind::probe) return socket_.counts.rejected.add();
-  egress_.meter().on_receive(egress_.node_of(header.sender), 0,
+  egress_.meter().on_receive(egress_.node_of(header.sender), header.feedback.route().rail,
                              sizeof header + datagram.payload.size());
+  if (header.kind == Kind::probe && (header.flags & kOnlyPads) != 0) return;
   has_received_ = true;
   has_worked_ |= header.kind < Kind::ack;
   if (header.kind <= Kind::reply) {
@@ -138,6 +140,7 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
     return;
   }
   end_train();
+  on_heard(header);
   Connection& from = connection(header.sender);
   from.receive(datagram, arrival);
   if (header.kind >= Kind::message)
@@ -240,6 +243,7 @@ bool UdpEndpoint::finish(bool hurry) {
   // A peer that has just been told of a smaller standing credit may need a grant in its place.
   const bool has_granted = grant();
   probe_stalls();
+  if (config_.thread == kControl) seek_routes();
   // In whole pages, so that a small put costs no write to shared memory.
   outflow_.set(node_.status.outflow,
                static_cast<std::int64_t>(socket_.one_sided_out / 4096 * 4096));
@@ -273,6 +277,20 @@ void UdpEndpoint::probe_stalls() {
   Queue<Credit::Account*>& needy = socket_.credit.needy();
   probe(credit_stall_, needy.size(), [&](std::size_t i) { return &connection(needy[i]->peer); });
   probe(socket_.link.stall, refused_.size(), [&](std::size_t i) { return refused_[i]; });
+}
+
+void UdpEndpoint::on_heard(const Header& header) {
+  Links& links = node_.status.links[egress_.node_of(header.sender)];
+  links.rails[header.feedback.route().rail].on_heard(socket_.now);
+}
+
+/// Nothing acknowledges a heartbeat, so a node that goes unheard must ask whether its flows live.
+void UdpEndpoint::seek_routes() {
+  if (!node_.job.may_have_many_paths || !node_.status.is_unheard.load() || socket_.now < seek_at_)
+    return;
+  seek_at_ = socket_.now + kSeekPeriod;
+  if (const std::optional<int> peer = egress_.known_peer_after(sought_peer_))
+    connection(sought_peer_ = *peer).seek_route(kHearsNothing);
 }
 
 /// What may be on its way here must fit this socket, and drain from the node's link in time.

@@ -42,7 +42,11 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   /// `waited` is how long the datagram lay in the socket.
   void receive(Bytes bytes, Duration waited);
   // The two halves of that, for an owner that takes heartbeats and alarms itself.
-  std::optional<Datagram> check(Bytes bytes) { return ingress_.open(bytes); }
+  std::optional<Datagram> check(Bytes bytes) {
+    std::optional<Datagram> datagram = ingress_.open(bytes);
+    if (datagram && datagram->header.kind == Kind::heartbeat) on_heard(datagram->header);
+    return datagram;
+  }
   void receive(const Datagram& datagram, Duration waited = {});
   /// In place of all these, once the node has halted. The verdict waits for what is in a queue, and
   /// only the datagrams ahead of that show the queue.
@@ -94,6 +98,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   void put_longest_refused_first();
   void put_half_resent_first();
   void probe_stalls();
+  void on_heard(const Header& header);
+  void seek_routes();
 
   const Node& node_;
   Config config_;
@@ -113,6 +119,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   std::vector<Connection*> refused_;  ///< Those in the rotation that wait for the uplink's window.
   Stall credit_stall_;
   Time stall_probe_at_ = kNever;
+  Time seek_at_;
+  int sought_peer_ = 0;
 
   Transit transit_;
   std::uint64_t in_transit_ = 0;

@@ -19,9 +19,12 @@ constexpr std::size_t kBytesPerSend = 32 << 10;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
+/// What every kernel segments. No header is longer than our shortest datagram.
+constexpr std::size_t kShortTrain = kTrainDatagrams - 1;
+
 /// A queued error comes with its sender's address, and with a timestamp.
 constexpr std::size_t kErrorControlBytes =
-    CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in)) + CMSG_SPACE(sizeof(timespec));
+    CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6)) + CMSG_SPACE(sizeof(timespec));
 
 /// Padding costs the link, and a further train costs the kernel.
 constexpr std::size_t kUsefulPerPadding = 5;
@@ -31,16 +34,17 @@ iovec part_of(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 
 /// The longest run that can go as one train. All its datagrams but the last are padded to the size
 /// of the largest, which must not waste much.
-std::size_t train_length(std::span<const Outgoing> datagrams) {
+std::size_t train_length(std::span<const Outgoing> datagrams, std::size_t most) {
   std::size_t length = 1;
   std::size_t segment = datagrams[0].size();
   std::size_t useful = segment;
-  for (std::size_t last = 1; last < std::min(datagrams.size(), kTrainDatagrams); ++last) {
+  for (std::size_t last = 1; last < std::min(datagrams.size(), most); ++last) {
     const Outgoing& next = datagrams[last];
     segment = std::max(segment, next.size());
     useful += next.size();
     const std::size_t total = last * segment + next.size();
-    if (next.peer != datagrams[0].peer || total > kTrainBytes) break;
+    if (next.peer != datagrams[0].peer || next.route != datagrams[0].route || total > kTrainBytes)
+      break;
     if (total - useful <= useful / kUsefulPerPadding) length = last + 1;
   }
   return length;
@@ -65,20 +69,12 @@ std::size_t write_control(char* at, int level, int type, const Value& value) {
   return CMSG_SPACE(sizeof value);
 }
 
-/// What the kernel knows, from the route or from ICMP. Empty while there is no route.
-std::optional<int> route_mtu(std::uint32_t from, std::uint32_t to, int card) {
-  const Fd asker(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in source{AF_INET, 0, {from}, {}};
-  const sockaddr_in target{AF_INET, 0, {to}, {}};
-  const std::uint32_t index = htonl(card);
-  int mtu = 0;
-  socklen_t size = sizeof mtu;
-  const bool known =
-      setsockopt(asker.get(), IPPROTO_IP, IP_UNICAST_IF, &index, sizeof index) == 0 &&
-      bind(asker.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) == 0 &&
-      connect(asker.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) == 0 &&
-      getsockopt(asker.get(), IPPROTO_IP, IP_MTU, &mtu, &size) == 0;
-  return known ? std::optional(mtu) : std::nullopt;
+/// Names the source address, and the card unless that is 0.
+std::size_t write_source(char* at, const IpAddress& source, int card) {
+  if (!source.is_v6())
+    return write_control(at, IPPROTO_IP, IP_PKTINFO, in_pktinfo{card, source.v4(), {}});
+  return write_control(at, IPPROTO_IPV6, IPV6_PKTINFO,
+                       in6_pktinfo{source.v6(), static_cast<unsigned>(card)});
 }
 
 Duration time_in_socket(msghdr& message) {
@@ -91,37 +87,46 @@ Duration time_in_socket(msghdr& message) {
 
 }  // namespace
 
-UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimits& paths,
+UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, NodeStatus& status,
                      Counts& counts)
-    : socket_(std::move(socket)),
+    : ports_(std::move(socket), config),
       config_(config),
       thread_(thread),
-      mtus_(paths, config.job),
+      status_(status),
+      mtus_(status.paths, config.job),
       counts_(counts),
       inlets_(std::make_unique_for_overwrite<Inlet[]>(kInlets)),
       arrivals_(kInlets) {
-  const auto set = [&](int level, int option, int value, const char* action) {
-    checked(setsockopt(fd(), level, option, &value, sizeof value), action);
+  const auto turn_on = [&](int level, int option, const char* action) {
+    const int on = 1;
+    checked(setsockopt(fd(), level, option, &on, sizeof on), action);
   };
-  set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO, "forbid IP fragments");
-  // Newer kernels record no path MTU under 1,280, so only the ICMP message tells of one.
-  set(IPPROTO_IP, IP_RECVERR, 1, "ask for ICMP errors");
-  set(SOL_UDP, UDP_GRO, config.offload ? 1 : 0, "set UDP_GRO");
-  if (thread != kControl) set(SOL_SOCKET, SO_TIMESTAMPNS, 1, "set SO_TIMESTAMPNS");
+  if (config.offload) turn_on(SOL_UDP, UDP_GRO, "set UDP_GRO, which --offload off does without");
+  turn_on(SOL_SOCKET, SO_TIMESTAMPNS, "set SO_TIMESTAMPNS");
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
   headers_.reserve(datagrams.size());  // The parts point to them.
+  refused_.clear();
+  full_routes_.clear();
   for (std::size_t bytes = 0; !datagrams.empty();) {
     if (bytes == 0) forget_trains();
-    const std::size_t length =
-        config_.offload && datagrams[0].may_join_train ? train_length(datagrams) : 1;
+    const Route route = datagrams[0].route;
+    const std::size_t length = config_.offload && datagrams[0].may_join_train
+                                   ? train_length(datagrams, longest_train_)
+                                   : 1;
     add_train(datagrams.first(length));
     datagrams = datagrams.subspan(length);
     bytes += length * trains_.back().segment;
-    if (bytes < kBytesPerSend && !datagrams.empty()) continue;
-    if (!send_trains()) return;
+    if (bytes < kBytesPerSend && !datagrams.empty() && datagrams[0].route == route) continue;
+    send_trains(route);
     bytes = 0;
+    if (to_send_singly_.empty()) continue;
+    forget_trains();
+    for (const std::span<const Outgoing> train : std::exchange(to_send_singly_, {})) {
+      for (const Outgoing& datagram : train) add_train({&datagram, 1});
+    }
+    send_trains(route);
   }
 }
 
@@ -132,28 +137,17 @@ void UdpSocket::forget_trains() {
   messages_.clear();
 }
 
-bool UdpSocket::send_trains() {
-  // Only now have the vectors stopped moving.
-  for (std::size_t i = 0; i < trains_.size(); ++i) {
-    msghdr& message = messages_[i].msg_hdr;
-    message.msg_name = &trains_[i].address;
-    message.msg_namelen = sizeof(sockaddr_in);
-    message.msg_iov = &parts_[trains_[i].first_part];
-    message.msg_control = trains_[i].control.data();
-  }
-  return send_messages();
-}
-
 void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
   const auto segment =
       static_cast<std::uint16_t>(std::ranges::max(datagrams, {}, &Outgoing::size).size());
   const int peer = datagrams[0].peer;
+  const int rail = datagrams[0].route.rail;
   const int node = thread_ == kRankSocket ? config_.job.places[peer].node : peer;
-  const EngineAddress& address = config_.addresses[node];
+  const RailEnd& end = config_.ends[node][rail];
   const std::uint16_t port =
-      thread_ == kRankSocket ? config_.rank_ports[peer] : address.ports[thread_];
-  Train train{
-      parts_.size(), node, segment, datagrams.size() == 1, {AF_INET, port, {address.ip}, {}}};
+      thread_ == kRankSocket ? config_.rank_ports[peer] : config_.addresses[node].ports[thread_];
+  Train train{datagrams,     parts_.size(), node, segment, link(node, rail).take_confirmation(),
+              {end.ip, port}};
   for (const Outgoing& datagram : datagrams) {
     parts_.push_back(part_of(bytes_of(headers_.emplace_back(datagram.sealed_header()))));
     if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
@@ -164,64 +158,112 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
   mmsghdr message{};
   message.msg_hdr.msg_iovlen = parts_.size() - train.first_part;
   std::size_t& used = message.msg_hdr.msg_controllen;
-  if (!train.is_single) used += write_control(train.control.data(), SOL_UDP, UDP_SEGMENT, segment);
-  if (const int card = config_.cards[node]; card != 0) {
-    const in_pktinfo way{card, {config_.addresses[config_.node].ip}, {}};
-    used += write_control(&train.control[used], IPPROTO_IP, IP_PKTINFO, way);
-  }
+  if (datagrams.size() > 1)
+    used += write_control(train.control.data(), SOL_UDP, UDP_SEGMENT, segment);
+  // With several rails, the socket that listens is bound to no one address.
+  if (end.card != 0 || config_.job.rails > 1)
+    used += write_source(&train.control[used], config_.ends[config_.node][rail].ip, end.card);
   trains_.push_back(train);
   messages_.push_back(message);
 }
 
-bool UdpSocket::send_messages() {
+void UdpSocket::send_trains(Route route) {
+  // Only now have the vectors stopped moving.
+  for (std::size_t i = 0; i < trains_.size(); ++i) {
+    msghdr& message = messages_[i].msg_hdr;
+    message.msg_name = trains_[i].address.get();
+    message.msg_namelen = trains_[i].address.size();
+    message.msg_iov = &parts_[trains_[i].first_part];
+    message.msg_control = trains_[i].control.data();
+  }
+  const int source = ports_.of(route);
   // A partial send hides its error, so each round starts with the message that failed.
   for (std::size_t done = 0; done < messages_.size();) {
-    const int sent = sendmmsg(fd(), &messages_[done], messages_.size() - done, MSG_DONTWAIT);
+    // The flag holds for all the messages of a call.
+    const bool confirms = trains_[done].confirms;
+    std::size_t count = 1;
+    while (done + count < trains_.size() && trains_[done + count].confirms == confirms) ++count;
+    const int sent =
+        sendmmsg(source, &messages_[done], count, MSG_DONTWAIT | (confirms ? MSG_CONFIRM : 0));
     const int error = errno;
     if (sent > 0) done += sent;
     // The ICMP error for an earlier datagram fails this one, though it may go to another peer.
-    if (done == messages_.size() || read_icmp_errors() || sent > 0 || error == EINTR) continue;
-    if (error == EAGAIN) {
-      pollfd writable{fd(), POLLOUT, 0};
-      if (poll(&writable, 1, kSendWaitMs) == 0) return false;
-    } else {
-      // Other errors are passing states of the network.
-      if (error == EMSGSIZE || error == EINVAL || error == EIO) on_refusal(trains_[done]);
-      ++done;
-    }
+    if (std::cmp_equal(sent, count) || read_icmp_errors(source) || sent > 0 || error == EINTR)
+      continue;
+    if (error != EAGAIN || !await_room(source, trains_[done])) on_refusal(trains_[done++], error);
   }
-  return true;
 }
 
-bool UdpSocket::read_icmp_errors() {
+/// False if the socket stays full, or if waiting would hold up the rails that work.
+bool UdpSocket::await_room(int source, const Train& train) {
+  const Route route = train.datagrams[0].route;
+  const bool is_spare =
+      thread_ == kControl || link(train.node, route.rail).state() != LinkState::up;
+  if ((config_.job.rails > 1 && is_spare) || std::ranges::count(full_routes_, route) != 0)
+    return false;
+  pollfd writable{source, POLLOUT, 0};
+  if (poll(&writable, 1, kSendWaitMs) != 0) return true;
+  full_routes_.push_back(route);
+  return false;
+}
+
+bool UdpSocket::read_icmp_errors(int source) {
+  const IpOptions ip = IpOptions::of(config_.ends[config_.node][0].ip);
   bool found = false;
   for (;;) {
-    sockaddr_in target{};
+    SocketAddress target;
     alignas(cmsghdr) std::array<char, kErrorControlBytes> control;
-    msghdr message{&target, sizeof target, nullptr, 0, control.data(), control.size(), 0};
-    if (recvmsg(fd(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return found;
-    const auto error = control_value<sock_extended_err>(message, IPPROTO_IP, IP_RECVERR);
-    if (!error || error->ee_origin != SO_EE_ORIGIN_ICMP) continue;
+    msghdr message{target.get(), sizeof target, nullptr, 0, control.data(), control.size(), 0};
+    if (recvmsg(source, &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return found;
+    const auto error = control_value<sock_extended_err>(message, ip.level, ip.receive_errors);
+    if (!error || (error->ee_origin != SO_EE_ORIGIN_ICMP && error->ee_origin != SO_EE_ORIGIN_ICMP6))
+      continue;
     found = true;
-    if (error->ee_errno == EMSGSIZE) on_too_large(target.sin_addr.s_addr, error->ee_info);
+    if (error->ee_errno == EMSGSIZE) on_too_large(target.ip(), static_cast<int>(error->ee_info));
   }
 }
 
-void UdpSocket::on_too_large(std::uint32_t ip, int path_mtu) {
+void UdpSocket::on_too_large(const IpAddress& ip, int path_mtu) {
   const Time now = clock_now();
   for (int node = 0; node < config_.job.nodes; ++node) {
-    if (config_.addresses[node].ip == ip) mtus_.on_icmp(node, path_mtu, now);
+    if (std::ranges::count(config_.ends[node], ip, &RailEnd::ip) != 0)
+      mtus_.on_icmp(node, path_mtu, now);
   }
 }
 
-/// The same errors mean a route with a smaller MTU, one that cannot segment, and none at all.
-void UdpSocket::on_refusal(const Train& train) {
+void UdpSocket::on_refusal(const Train& train, int error) {
   const Time now = clock_now();
-  const int bytes = train.segment + static_cast<int>(kIpAndUdpHeaders);
-  if (bytes > mtus_.limit(train.node, now).mtu) return;
-  const std::optional<int> mtu = route_mtu(
-      config_.addresses[config_.node].ip, train.address.sin_addr.s_addr, config_.cards[train.node]);
-  if (mtu) mtus_.on_refusal(train.node, bytes, !train.is_single, *mtu, now);
+  if (error == EMSGSIZE || error == EINVAL || error == EIO) {
+    if (on_misfit(train, error, now)) return;
+  }
+  refused_.push_back({train.datagrams, error});
+  const Outgoing& first = train.datagrams[0];
+  // A firewall may well refuse a spare source port, and no other.
+  if (first.route.flow != 0 && first.header.kind >= Kind::ack) return;
+  Link& refusing = link(train.node, first.route.rail);
+  refusing.on_refusal(error, now);
+  const bool is_full = error == EAGAIN || error == ENOBUFS || error == ENOMEM;
+  if (!is_full) refusing.on_failure(now);
+}
+
+/// The same errors mean a route with a smaller MTU, one that cannot segment, and none at all. False
+/// in the last case.
+bool UdpSocket::on_misfit(const Train& train, int error, Time now) {
+  const std::optional<int> mtu = ports_.route_mtu(train.node, train.datagrams[0].route.rail);
+  if (!mtu) return false;
+  const int bytes = train.segment + config_.ends[train.node][0].ip.header_bytes();
+  const bool was_train = train.datagrams.size() > 1;
+  if (was_train && bytes <= *mtu) {
+    to_send_singly_.push_back(train.datagrams);
+    // Older kernels count the headers against their limit of 64 segments.
+    if (error == EINVAL && train.datagrams.size() > kShortTrain) {
+      longest_train_ = kShortTrain;
+      return true;
+    }
+  }
+  if (bytes <= mtus_.limit(train.node, now).mtu)
+    mtus_.on_refusal(train.node, bytes, was_train, *mtu, now);
+  return true;
 }
 
 std::span<const UdpSocket::Received> UdpSocket::receive() {
@@ -234,7 +276,7 @@ std::span<const UdpSocket::Received> UdpSocket::receive() {
   int count = 0;
   do {
     count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
-  } while (count < 0 && errno != EAGAIN && read_icmp_errors());
+  } while (count < 0 && errno != EAGAIN && read_icmp_errors(fd()));
   may_have_more_ = count == kInlets;
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();

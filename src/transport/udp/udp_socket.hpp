@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "shm/segment.hpp"
 #include "transport/udp/egress.hpp"
+#include "transport/udp/source_ports.hpp"
 
 namespace landfall {
 
@@ -20,12 +20,21 @@ class UdpSocket {
     Duration waited;  ///< In the socket.
   };
 
-  UdpSocket(Fd socket, const EngineConfig& config, int thread, PathLimits& paths, Counts& counts);
+  /// Datagrams that the kernel has not taken. ENOBUFS means that the card's queue was full.
+  struct Refused {
+    std::span<const Outgoing> datagrams;
+    int error;
+  };
 
-  int fd() const { return socket_.get(); }
+  UdpSocket(Fd socket, const EngineConfig& config, int thread, NodeStatus& status, Counts& counts);
 
-  /// What the kernel refuses is lost, as on any network, and the protocol sends it again.
+  int fd() const { return ports_.listening(); }
+
+  /// What the kernel refuses is lost, as on any network, and the protocol sends it again. The
+  /// error is noted on its Link.
   void send(std::span<const Outgoing> datagrams);
+  /// Parts of what the last send() was given.
+  std::span<const Refused> refused() const { return refused_; }
   /// What has arrived, without waiting. Valid until the next call.
   std::span<const Received> receive();
   /// Whether the last receive() may have left more in the socket.
@@ -33,13 +42,14 @@ class UdpSocket {
 
  private:
   struct Train {
+    std::span<const Outgoing> datagrams;
     std::size_t first_part = 0;
     int node = 0;
     std::uint16_t segment = 0;
-    bool is_single = true;
-    sockaddr_in address = {};
+    bool confirms = false;  ///< It tells the kernel that its neighbour is alive.
+    SocketAddress address;
     alignas(cmsghdr)
-        std::array<char, CMSG_SPACE(sizeof segment) + CMSG_SPACE(sizeof(in_pktinfo))> control = {};
+        std::array<char, CMSG_SPACE(sizeof segment) + CMSG_SPACE(sizeof(in6_pktinfo))> control = {};
   };
 
   struct Inlet {
@@ -51,26 +61,32 @@ class UdpSocket {
 
   void forget_trains();
   void add_train(std::span<const Outgoing> datagrams);
-  /// False if the socket stays full, so that the rest is better dropped.
-  bool send_trains();
-  bool send_messages();
+  void send_trains(Route route);
+  bool await_room(int source, const Train& train);
   /// Empties the queue of errors, and says whether it held any from ICMP. This must follow every
   /// call that fails, since poll() does not sleep while one is queued.
-  bool read_icmp_errors();
-  void on_too_large(std::uint32_t ip, int path_mtu);
-  void on_refusal(const Train& train);
+  bool read_icmp_errors(int source);
+  void on_too_large(const IpAddress& ip, int path_mtu);
+  void on_refusal(const Train& train, int error);
+  bool on_misfit(const Train& train, int error, Time now);
+  Link& link(int node, int rail) const { return status_.links[node].rails[rail]; }
 
-  Fd socket_;
+  SourcePorts ports_;
   const EngineConfig& config_;
   int thread_;
+  NodeStatus& status_;
   MtuSearch mtus_;
   Counts& counts_;
   bool may_have_more_ = false;
+  std::size_t longest_train_ = kTrainDatagrams;
 
   std::vector<Train> trains_;
   std::vector<Header> headers_;  ///< Sealed.
   std::vector<iovec> parts_;
   std::vector<mmsghdr> messages_;
+  std::vector<std::span<const Outgoing>> to_send_singly_;
+  std::vector<Route> full_routes_;  ///< This send() has waited for them in vain.
+  std::vector<Refused> refused_;
 
   std::unique_ptr<Inlet[]> inlets_;
   std::vector<mmsghdr> arrivals_;

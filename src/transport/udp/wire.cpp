@@ -19,6 +19,8 @@ std::uint32_t seed_for(int node, int thread) {
 
 bool is_from_peer(const Header& header, const JobMap& job, int self, int thread) {
   if (((header.key[0] ^ job.key[0]) | (header.key[1] ^ job.key[1])) != 0) return false;
+  const int rail = std::max(header.feedback.route().rail, header.feedback.echo_route().rail);
+  if (rail != 0 && rail >= job.rails) return false;
   if (thread != kRankSocket) return header.sender < job.nodes && header.sender != self;
   return header.sender < job.ranks && job.places[header.sender].node != job.places[self].node;
 }

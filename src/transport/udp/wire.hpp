@@ -39,6 +39,14 @@ enum Flag : std::uint8_t {
   kFragment = 128,  ///< The payload is a Fragment, and then that part of the real one.
 };
 
+// A probe gives three of those its own meanings.
+/// It is to be answered on spare flows too.
+inline constexpr Flag kSeeksRoute = kEager;
+/// Its receiver should seek a route as well.
+inline constexpr Flag kHearsNothing = kAckNow;
+/// It only fills the link ahead of another, and gets no answer.
+inline constexpr Flag kOnlyPads = kBulk;
+
 /// Where a piece takes effect.
 struct Address {
   std::uint64_t region = 0;  ///< A RegionId, or 0 for the heap.
@@ -64,12 +72,24 @@ class ShortTime {
   std::uint16_t units_ = 0;
 };
 
+/// The source ports that a socket may use on one rail.
+inline constexpr int kMaxFlows = 8;
+
+/// The way of a datagram: its card, and the source port by which switches choose among their paths.
+struct Route {
+  std::uint8_t rail = 0;
+  std::uint8_t flow = 0;
+
+  bool operator==(const Route&) const = default;
+};
+
 /// The state of a connection at one end. Every datagram carries it, so data acknowledges data.
 struct Feedback {
   enum Flag : std::uint16_t {
     kHasEcho = 1,
     kHasGap = 2,  ///< A number above `next` has come. Only an acknowledgment says which.
     kQueued = 4,  ///< This end's datagrams wait too long on their way.
+    kEchoIsOfData = 32,
   };
 
   std::uint64_t next = 0;  ///< The first missing number.
@@ -81,9 +101,31 @@ struct Feedback {
   ShortTime waited = {};      ///< How long that lay in the socket,
   ShortTime held = {};        ///< and how long ago it was read.
   ShortTime reordering = {};  ///< The most that a datagram has lately been overtaken by.
-  std::uint16_t flags = 0;
+  std::uint16_t flags = 0;    ///< The ten highest bits hold the two routes.
+
+  /// That this datagram takes.
+  Route route() const { return route_at(kRouteBit); }
+  /// That the echoed one took.
+  Route echo_route() const { return route_at(kEchoRouteBit); }
+  void set_route(Route route) { set_route_at(kRouteBit, route); }
+  void set_echo_route(Route route) { set_route_at(kEchoRouteBit, route); }
 
   bool operator==(const Feedback&) const = default;
+
+ private:
+  static constexpr int kRouteBit = 6;
+  static constexpr int kEchoRouteBit = 11;
+  static constexpr int kRouteMask = 31;
+  static_assert(kMaxRails * kMaxFlows == kRouteMask + 1);
+
+  Route route_at(int bit) const {
+    const int index = flags >> bit & kRouteMask;
+    return {static_cast<std::uint8_t>(index / kMaxFlows),
+            static_cast<std::uint8_t>(index % kMaxFlows)};
+  }
+  void set_route_at(int bit, Route route) {
+    flags = (flags & ~(kRouteMask << bit)) | (route.rail * kMaxFlows + route.flow) << bit;
+  }
 };
 
 /// The front of every datagram.
@@ -119,13 +161,16 @@ struct Outgoing {
   Bytes payload;
   int peer = 0;
   bool may_join_train = true;
-  bool is_sealed = false;  ///< An emulated link seals what it delays or damages.
+  bool is_sealed = false;  ///< An emulated link seals what it damages.
+  Route route = {};
 
   std::size_t size() const { return sizeof header + payload.size(); }
   Header sealed_header() const;
 };
 
 inline constexpr std::size_t kIpAndUdpHeaders = 28;
+/// Beyond those, which are of IPv4.
+inline int extra_header_bytes(const JobMap& job) { return job.is_ipv6 ? 20 : 0; }
 /// The most that one send may hand the kernel to cut into datagrams.
 inline constexpr std::size_t kTrainBytes = 65535 - kIpAndUdpHeaders;
 inline constexpr std::size_t kTrainDatagrams = 64;

@@ -1,0 +1,182 @@
+#include "transport/udp/routes.hpp"
+
+namespace landfall {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+/// Fewer bytes wait for a card's latency, and not for its speed.
+constexpr std::uint64_t kLeastDealt = 1024;
+/// Routes of equal speed differ by less, even if only one of them has a full queue.
+constexpr Duration kLeastPatience = milliseconds(50);
+/// Where a tenth is lost each way, so many probes in a row get no answer once in 4,000 times.
+constexpr int kTellingSilentProbes = 5;
+/// With one of two paths dead, seven tries in eight then find the other.
+constexpr int kSparesAtOnce = 3;
+/// A piece that is lost more often tries every rail, since only one that is set aside may pass it.
+constexpr int kChoosyResends = 2;
+/// An echo gives its time only to the microsecond.
+constexpr Duration kStampError = microseconds(1);
+/// A race that has had no answer on the flow in use is given up after this.
+constexpr Duration kLongestRace = std::chrono::seconds(1);
+/// With one rail only readers of the link need its delay, and no step should pay for that.
+constexpr Duration kDelayPeriod = milliseconds(10);
+
+bool is_same(Time echo, Time sent) {
+  return echo + kStampError >= sent && echo - kStampError <= sent;
+}
+
+}  // namespace
+
+Route Routes::deal(std::uint64_t bytes, Time now) {
+  const bool is_small = bytes < kLeastDealt;
+  if (now != train_.at || (!is_small && train_.bytes + bytes > kTrainBytes)) {
+    if (is_small) return on_rail(balancer_.preferred());
+    train_ = {now, 0, balancer_.deal(bytes)};
+  }
+  train_.bytes += bytes;
+  return on_rail(train_.rail);
+}
+
+Route Routes::for_resend(Route last, int times) const {
+  for (int step = 1; step < rails(); ++step) {
+    const int rail = (last.rail + step) % rails();
+    if (times >= kChoosyResends || balancer_.carries(rail)) return on_rail(rail);
+  }
+  return on_rail(last.rail);
+}
+
+Route Routes::next_spare(int rail) {
+  Rail& own = rails_[rail];
+  do {
+    own.spare = (own.spare + 1) % flows_;
+  } while (own.spare == own.flow);
+  return {static_cast<std::uint8_t>(rail), own.spare};
+}
+
+void Routes::add_spares(int rail, std::vector<Route>& routes) {
+  for (int i = 0; i < std::min(kSparesAtOnce, flows_ - 1); ++i) routes.push_back(next_spare(rail));
+}
+
+/// A rank that is merely late gets no probe on a spare flow, which a firewall would have to track.
+std::vector<Route> Routes::for_probe(bool is_long_silent, Time now) {
+  std::vector<Route> routes;
+  for (int rail = 0; rail < rails(); ++rail) {
+    Rail& own = rails_[rail];
+    if (own.unanswered++ == 0) own.first_asked = now;
+    own.last_asked = now;
+    routes.push_back(on_rail(rail));
+  }
+  for (int rail = 0; rail < rails() && is_long_silent; ++rail) add_spares(rail, routes);
+  return routes;
+}
+
+/// A socket that has found a rail down tries it at once, since only its own flow may be dead.
+std::optional<int> Routes::take_trial(Time now) {
+  if (rails() == 1) return std::nullopt;
+  return failed_rail_ ? std::exchange(failed_rail_, {}) : balancer_.take_trial(now);
+}
+
+Routes::Scouting Routes::scout(bool were_queued, RaceBudget& budget, Time now) {
+  Scouting scouting;
+  if (const std::optional<int> rail = take_trial(now)) {
+    scouting.routes = {on_rail(*rail)};
+    if (balancer_.link(*rail).state() == LinkState::slow) {
+      scouting.aim = Scouting::Aim::speed;
+      trial_at_ = now;
+    } else {
+      scouting.aim = Scouting::Aim::life;
+      add_spares(*rail, scouting.routes);
+    }
+  } else if (were_queued && flows_ > 1 && !is_racing(now) && budget.take(now)) {
+    const Race last = race_ ? *race_ : Race{};
+    const int raced = last.winners != 0 ? last.rail : train_.rail;
+    race_ = std::make_unique<Race>(
+        Race{.began = now, .last_began = last.began, .rail = raced, .last_winners = last.winners});
+    // The flow in use goes first, so that no other wins where all share one queue.
+    scouting.routes = {on_rail(raced)};
+    while (std::ssize(scouting.routes) < flows_) scouting.routes.push_back(next_spare(raced));
+  }
+  return scouting;
+}
+
+void Routes::on_echo(const Echo& echo, Duration round_trip, Time now) {
+  const int rail = echo.route.rail;
+  Link& link = balancer_.link(rail);
+  if (link.state() == LinkState::down) {
+    balancer_.on_return(rail, echo.sent + 2 * kStampError);
+    if (link.state() != LinkState::down) rails_[rail].flow = echo.route.flow;
+  }
+  find_silent_routes(echo, round_trip);
+  const bool is_wanted = rails() != 1 || (echo.is_of_data && now - delay_shown_at_ > kDelayPeriod);
+  const bool may_race = race_ && now - race_->began < kLongestRace;
+  if (!echo.way_out || (!is_wanted && !may_race)) return;
+
+  const Duration queueing = balancer_.queueing(*echo.way_out, now);
+  if (may_race) judge_race(echo, queueing, now);
+  if (echo.is_of_data) {
+    delay_shown_at_ = now;
+    link.on_delay(queueing);
+    if (rails() != 1) balancer_.on_delay(rail, echo.sent, queueing, now);
+  } else if (trial_at_ != kNever && is_same(echo.sent, trial_at_)) {
+    balancer_.on_trial(rail, queueing, now);
+  }
+}
+
+/// Silence counts against a route only once the peer has answered on another.
+void Routes::find_silent_routes(const Echo& echo, Duration round_trip) {
+  if (echo.route == on_rail(echo.route.rail)) rails_[echo.route.rail].unanswered = 0;
+  for (int rail = 0; rail < rails(); ++rail) {
+    Rail& own = rails_[rail];
+    if (own.unanswered == 0 || echo.sent + kStampError < own.last_asked) continue;
+    if (rail == echo.route.rail) {
+      // Where both flows work, the one in use was asked and is answered first.
+      if (!is_same(echo.sent, own.last_asked)) continue;
+      own.flow = echo.route.flow;
+      own.unanswered = 0;
+    } else if (own.unanswered >= kTellingSilentProbes &&
+               own.last_asked - own.first_asked > kLeastPatience + 2 * round_trip) {
+      if (balancer_.link(rail).on_failure(own.last_asked)) failed_rail_ = rail;
+    }
+  }
+}
+
+bool Routes::is_racing(Time now) const {
+  return race_ && now - race_->began < kLongestRace && !race_->queueing[rails_[race_->rail].flow];
+}
+
+/// A flow must win twice running, since a queue may be empty only because its sender is late.
+void Routes::judge_race(const Echo& echo, Duration queueing, Time now) {
+  Race& race = *race_;
+  std::optional<Duration>& result = race.queueing[echo.route.flow];
+  if (echo.route.rail != race.rail || echo.sent + kStampError < race.began || result) return;
+  result = queueing;
+  const std::optional<Duration> own = race.queueing[rails_[race.rail].flow];
+  for (int flow = 0; own && flow < flows_; ++flow) {
+    const std::optional<Duration> other = race.queueing[flow];
+    if (!other || 2 * *other + kStandingQueue > *own) continue;
+    race.winners |= 1U << flow;
+    // Flows that collide all see the same empty link, and only one of them must move there.
+    Relaxed<Time>& moved_at = balancer_.evidence().flow_moved_at;
+    if ((race.last_winners >> flow & 1) == 0 || moved_at.get() >= race.last_began) continue;
+    moved_at.set(now);
+    rails_[race.rail].flow = static_cast<std::uint8_t>(flow);
+    return race_.reset();
+  }
+}
+
+Duration Routes::patience(Route route, Route other, Duration round_trip) const {
+  // A probe on a spare flow may well pass a long queue.
+  if (route.rail == other.rail && route == on_rail(route.rail)) return Duration::max();
+  const Link& link = balancer_.link(route.rail);
+  if (link.state() == LinkState::down) return {};
+  return kLeastPatience + 2 * std::max(round_trip, std::min(link.delay(), kLongQueue));
+}
+
+void Routes::on_overtaken(Route route, Time sent, Time passed) {
+  if (route == on_rail(route.rail) && balancer_.on_overtaken(route.rail, sent, passed))
+    failed_rail_ = route.rail;
+}
+
+}  // namespace landfall

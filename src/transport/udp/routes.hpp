@@ -1,0 +1,132 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "transport/udp/rail_balancer.hpp"
+
+namespace landfall {
+
+/// Bounds how often one socket races its flows, since on a full link every race is in vain.
+class RaceBudget {
+ public:
+  bool take(Time now) {
+    if (now < next_ || paid_until_ > now + kBurst * kPeriod) return false;
+    paid_until_ = std::max(paid_until_, now) + kPeriod;
+    next_ = now + kLeastGap;
+    return true;
+  }
+
+ private:
+  static constexpr int kBurst = 32;
+  static constexpr Duration kPeriod = std::chrono::milliseconds(500);
+  static constexpr Duration kLeastGap = std::chrono::milliseconds(25);
+
+  Time paid_until_;
+  Time next_;
+};
+
+/// The routes from one socket to one peer, and their health. It chooses the route of each datagram,
+/// and says where to send probes. It does no I/O. See journal/several-cards.md.
+///
+/// The state of a rail is shared by the node's sockets. On each rail a socket keeps to one flow,
+/// until that falls silent or another proves to have a much shorter queue.
+class Routes {
+ public:
+  /// The peer has seen a datagram.
+  struct Echo {
+    Route route;
+    Time sent;
+    std::optional<std::uint32_t> way_out;  ///< See RailBalancer::queueing.
+    bool is_of_data = false;
+  };
+
+  /// Probes that nothing waits for.
+  struct Scouting {
+    enum class Aim { race, speed, life };
+
+    Aim aim = Aim::race;  ///< One for speed must follow a train of padding.
+    std::vector<Route> routes;
+  };
+
+  Routes(RailBalancer& balancer, int flows) : balancer_(balancer), flows_(flows) {}
+
+  int rails() const { return balancer_.rails(); }
+  Route on_rail(int rail) const { return {static_cast<std::uint8_t>(rail), rails_[rail].flow}; }
+
+  /// For new pieces of so many `bytes`, headers included. What fits one train gets one route.
+  Route for_pieces(std::uint64_t bytes, Time now) {
+    return rails() == 1 ? on_rail(0) : deal(bytes, now);
+  }
+  /// For a piece that has been resent so many `times` before, and is now lost on `last`.
+  Route for_resend(Route last, int times) const;
+  /// For an acknowledgment of what came by `echoed`.
+  Route for_ack(Route echoed) const {
+    return on_rail(balancer_.carries(echoed.rail) ? echoed.rail : balancer_.preferred());
+  }
+  /// For a probe to a peer that is overdue. The first rails() are the routes in use.
+  std::vector<Route> for_probe(bool is_long_silent, Time now);
+  /// Adds a few of the flows that `rail` does not use, and others the next time.
+  void add_spares(int rail, std::vector<Route>& routes);
+  /// Call after sending. It tries a rail that carries nothing. If the last pieces `were_queued`, it
+  /// races the flows of their rail.
+  Scouting scout(bool were_queued, RaceBudget& budget, Time now);
+
+  void on_send(Route route, std::uint64_t bytes, std::uint32_t datagrams) {
+    if (rails() != 1) balancer_.on_send(route.rail, bytes, datagrams);
+  }
+  /// They have arrived, or are lost.
+  void on_gone(Route route, std::uint64_t bytes) {
+    if (rails() != 1) balancer_.on_gone(route.rail, bytes);
+  }
+  void on_echo(const Echo& echo, Duration round_trip, Time now);
+  /// A piece that left at `sent` is lost, though later ones on its route have arrived.
+  void on_loss(Route route, Time sent, Time now) {
+    if (rails() != 1) balancer_.on_loss(route.rail, sent, now);
+  }
+  /// How far a datagram on `other` may overtake a piece on `route`, before that is sent again.
+  Duration patience(Route route, Route other, Duration round_trip) const;
+  /// One that left at `passed` has done so.
+  void on_overtaken(Route route, Time sent, Time passed);
+
+ private:
+  struct Rail {
+    std::uint8_t flow = 0;
+    std::uint8_t spare = 0;  ///< The flow that was last tried in its place.
+    int unanswered = 0;      ///< Probes in a row, of which
+    Time first_asked;        ///< the first
+    Time last_asked;         ///< and the last left then.
+  };
+
+  /// One probe on each flow of a rail, all at once.
+  struct Race {
+    Time began;
+    Time last_began;  ///< Of the race before.
+    int rail = 0;
+    std::array<std::optional<Duration>, kMaxFlows> queueing = {};
+    unsigned winners = 0;  ///< A bit for each flow.
+    unsigned last_winners = 0;
+  };
+
+  Route deal(std::uint64_t bytes, Time now);
+  Route next_spare(int rail);
+  std::optional<int> take_trial(Time now);
+  void find_silent_routes(const Echo& echo, Duration round_trip);
+  bool is_racing(Time now) const;
+  void judge_race(const Echo& echo, Duration queueing, Time now);
+
+  RailBalancer& balancer_;
+  int flows_;
+  std::array<Rail, kMaxRails> rails_ = {};
+  struct {
+    Time at;
+    std::uint64_t bytes = 0;
+    int rail = 0;
+  } train_;  ///< The last one.
+  std::optional<int> failed_rail_;
+  Time trial_at_ = kNever;
+  Time delay_shown_at_;
+  std::unique_ptr<Race> race_;
+};
+
+}  // namespace landfall
