@@ -113,25 +113,56 @@ struct Links {
   }
 };
 
-/// What a node's sockets collect together about their links to one other node, to set the shares.
-/// Only transport/udp/rail_balancer.cpp uses it.
+/// The least time that a datagram has taken from one node to another, whose clocks differ.
+class ShortestWay {
+ public:
+  /// How much longer one has taken. `way` is its arrival less its stamp, in microseconds.
+  Duration excess(std::uint32_t way, Time now) {
+    const Time seen_at = seen_at_.get();
+    const Duration longer =
+        std::chrono::microseconds(static_cast<std::int32_t>(way - least_.get())) -
+        (now - seen_at) / kClockDrift;
+    if (seen_at != Time{} && longer >= Duration{}) return longer;
+    least_.set(way);
+    seen_at_.set(now);
+    return {};
+  }
+
+ private:
+  /// Two clocks drift apart by less than one part in this.
+  static constexpr int kClockDrift = 5000;
+
+  Relaxed<std::uint32_t> least_;
+  Relaxed<Time> seen_at_;
+};
+
+/// What a node's UDP sockets collect together about their links with one other node.
 struct alignas(kCacheLine) LinkEvidence {
-  struct Rail {
-    Relaxed<Time> since;  ///< Datagrams that left earlier were dealt by older shares.
-    Relaxed<int> samples;
-    Relaxed<float> log_delays;  ///< The sum over the samples.
-    Relaxed<std::uint32_t> sent;
+  /// See RailBalancer.
+  struct Outward {
+    Relaxed<std::uint32_t> sent;  ///< Datagrams since `losses_since`.
     Relaxed<std::uint32_t> lost;
-    Relaxed<Time> trial_at;  ///< When a link that gets no data is next tried,
+    Relaxed<Time> trial_at;  ///< When a link that gets no data is next tried.
     Relaxed<Duration> trial_gap;
   };
 
-  /// The shortest way there in microseconds, plus the offset of the clocks, and when it was seen.
-  Relaxed<std::uint32_t> least_way_out;
-  Relaxed<Time> least_seen_at;
+  /// See SpeedMeter.
+  struct Inward {
+    Relaxed<float> bytes;  ///< Older ones count for less,
+    Relaxed<float> busy;   ///< and so do the nanoseconds that they took.
+    Relaxed<Duration> unreported;
+    Relaxed<Time> idle_from;  ///< The last time in which nothing was on its way.
+    Relaxed<Time> idle_until;
+    Relaxed<Time> busy_until;
+  };
+
+  ShortestWay way_out;
   Relaxed<Time> losses_since;
   Relaxed<Time> flow_moved_at;
-  std::array<Rail, kMaxRails> rails;
+  std::array<Outward, kMaxRails> outward;
+  alignas(kCacheLine) ShortestWay way_in;
+  Relaxed<Time> reported_at;
+  std::array<Inward, kMaxRails> inward;
 };
 
 }  // namespace landfall

@@ -10,7 +10,6 @@ namespace landfall {
 
 /// Where an engine's threads listen, in network byte order.
 struct EngineAddress {
-  std::uint32_t ip;
   std::array<std::uint16_t, kMaxLanes + 1> ports;
 };
 
@@ -22,8 +21,6 @@ struct EngineConfig {
   std::array<EngineAddress, kMaxNodes> addresses;
   std::array<RailEnds, kMaxNodes> ends;             ///< By node and rail.
   std::array<std::uint16_t, kMaxRanks> rank_ports;  ///< In network byte order.
-  /// By node: the index of the card that must carry its datagrams, or 0 if the route decides.
-  std::array<int, kMaxNodes> cards;
   int node;
   std::array<HostName, kMaxNodes> hosts;
   std::uint64_t name;  ///< Of the engine's listener, and unique on the machine.

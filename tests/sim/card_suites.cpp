@@ -119,6 +119,8 @@ void run_card_speeds(std::uint64_t seed, Dice& dice, const Player& play) {
   scenario.rails = 2;
   scenario.card_rates[dice.below(2)] = kCardRate * speed / 1000;
   const Duration together = time_of_step(scenario, play);
+  fmt::print("card_speeds: a second card of {} times the speed leaves {}%\n", speed / 1000.0,
+             100 * together / alone);
   if (100 * together <= most * alone) return;
   throw Violation(
       "a step takes {} us on one card, and {} us with another of {} times its speed: {}",

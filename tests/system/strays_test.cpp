@@ -55,9 +55,10 @@ std::vector<Message> make_strays(const JobMap& job, const JobKey& previous_key, 
 
 void send_to_own_engine(const Message& message, int thread) {
   const EngineAddress& address = own_config().addresses[0];
-  ASSERT_EQ(ntohl(address.ip), INADDR_LOOPBACK);
+  const IpAddress& ip = own_config().ends[0][0].ip;
+  ASSERT_EQ(ip, IpAddress::loopback());
   const Fd sender(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in to{AF_INET, address.ports[thread], {address.ip}, {}};
+  const sockaddr_in to{AF_INET, address.ports[thread], ip.v4(), {}};
   checked(sendto(sender.get(), message.data(), message.size(), 0,
                  reinterpret_cast<const sockaddr*>(&to), sizeof to),
           "send a stray");

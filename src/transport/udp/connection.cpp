@@ -120,15 +120,18 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
     socket_.link.newest_echo =
         std::max(socket_.link.newest_echo, Path::echo_in(header, socket_.now));
     windows_.on_queueing(path.queueing(), path.is_distance());
-    socket_.egress.meter().on_queueing(socket_.egress.node_of(peer()), feedback.echo_route().rail, path.queueing());
+    socket_.egress.meter().on_queueing(socket_.egress.node_of(peer()), feedback.echo_route().rail,
+                                       path.queueing());
   }
   if ((feedback.flags & Feedback::kHasEcho) != 0) {
-    routes_.on_echo(
-        {feedback.echo_route(), Path::echo_in(header, socket_.now),
-         feedback.waited.is_exact() ? std::optional(Path::way_out_in(header)) : std::nullopt,
-         (feedback.flags & Feedback::kEchoIsOfData) != 0},
-        path.round_trip(), socket_.now);
+    const auto way_out =
+        feedback.waited.is_exact() ? std::optional(Path::way_out_in(header)) : std::nullopt;
+    routes_.on_echo({feedback.echo_route(), Path::echo_in(header, socket_.now), way_out},
+                    path.round_trip(), socket_.now);
   }
+  if (const auto report = std::bit_cast<SpeedReport>(header.address);
+      header.kind == Kind::ack && report.fresh_rails != 0)
+    routes_.on_report(report, socket_.now);
   outbox_.set_max_payload(socket_.egress.max_payload(peer()));
   if (!outbox_.acknowledge(datagram, Path::echo_in(header, socket_.now), socket_.now,
                            [&](const Piece& piece) { on_delivered(piece); }))
@@ -272,13 +275,14 @@ Feedback Connection::report(Route route) {
 
 /// Each probe is answered on the rail that it came by. A peer that has long waited is answered on
 /// all, since each direction may have lost a different one.
-void Connection::send_ack() {
-  Header header;
+void Connection::send_ack(const SpeedReport& speeds) {
+  Header header{.address = std::bit_cast<Address>(speeds)};
   Inbox::Bits words;
   const Bytes bits = socket_.egress.keep(inbox_.describe(header, words));
   const auto send_on = [&](Route route) {
     header.feedback.set_route(route);
     socket_.egress.send(peer(), header, bits);
+    header.address = {};
   };
   const std::uint8_t asked = std::exchange(probes_.flags_received, 0);
   const bool is_answer = inbox_.owes_echo();

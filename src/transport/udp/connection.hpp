@@ -121,6 +121,7 @@ class Connection {
   /// The same on every rail and on spare flows.
   void seek_route(std::uint8_t more_flags = 0);
 
+  void send_ack(const SpeedReport& speeds = {});
   /// Sends the acknowledgment and the probe that are due. In a `hurry`, all that it owes is.
   void poll(bool hurry);
   bool has_received(std::uint64_t number) const {
@@ -141,7 +142,6 @@ class Connection {
   void take_feedback(const Datagram& datagram, const Arrival& arrival);
   void on_delivered(const Piece& piece);
   bool may_ride_on_blocks() const;
-  void send_ack();
   void attend();
   void set_deadline();
 

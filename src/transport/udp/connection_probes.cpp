@@ -65,8 +65,7 @@ Path::Probe Connection::take_probe() {
 void Connection::probe_if_due() {
   const Path::Probe probe = take_probe();
   if (probe == Path::Probe::none) return;
-  const bool is_long_silent = probe == Path::Probe::full && socket_.egress.pacer().rate() == 0;
-  const std::vector<Route> routes = routes_.for_probe(is_long_silent, socket_.now);
+  const std::vector<Route> routes = routes_.for_probe(probe == Path::Probe::full, socket_.now);
   send_probe(probe, routes, std::ssize(routes) > routes_.rails() ? kSeeksRoute | kHearsNothing : 0);
 }
 
@@ -84,24 +83,22 @@ void Connection::seek_route(std::uint8_t more_flags) {
 }
 
 void Connection::send_small_probe() {
-  const Route route = routes_.for_pieces(0, socket_.now);
+  const Route route = routes_.for_pieces(0, 0, socket_.now);
   send_probe(Path::Probe::small, {&route, 1});
 }
 
 void Connection::scout() {
   const bool were_queued =
       socket_.may_race && path().queueing() > kStandingQueue && socket_.egress.pacer().rate() == 0;
-  const auto [aim, routes] = routes_.scout(were_queued, socket_.races, socket_.now);
+  const auto [padding, seeks_route, routes] =
+      routes_.scout(were_queued, socket_.races, socket_.now);
   if (routes.empty()) return;
-  if (aim == Routes::Scouting::Aim::speed) {
-    Header header{.kind = Kind::probe, .flags = kOnlyPads};
-    header.feedback.set_route(routes[0]);
-    const std::size_t cut = socket_.egress.max_payload(peer());
-    socket_.egress.send_run(peer(), header,
-                            Bytes(kZeroes).first(kTrainBytes / (sizeof header + cut) * cut), cut);
-  }
-  send_probe(Path::Probe::small, routes,
-             aim == Routes::Scouting::Aim::life ? kSeeksRoute | kHearsNothing : 0);
+  if (padding == 0)
+    return send_probe(Path::Probe::small, routes, seeks_route ? kSeeksRoute | kHearsNothing : 0);
+  Header header{.kind = Kind::probe, .flags = kOnlyPads | kEndsPut};
+  header.feedback.set_route(routes[0]);
+  socket_.egress.send_run(peer(), header, Bytes(kZeroes).first(std::min(padding, kZeroes.size())),
+                          socket_.egress.max_payload(peer()));
 }
 
 /// A full probe is only as large as a datagram that every path must take.

@@ -347,7 +347,7 @@ std::uint64_t Connection::queued(std::uint64_t most) {
 Feedback Connection::report_for(std::span<const Piece> pieces) {
   std::uint64_t bytes = 0;
   for (const Piece& piece : pieces) bytes += piece.count * size_of(piece);
-  return report(routes_.for_pieces(bytes, socket_.now));
+  return report(routes_.for_pieces(bytes, socket_.block_backlog + queued_accesses_, socket_.now));
 }
 
 /// A call of a reader is costly, so all its pieces in a row share one.

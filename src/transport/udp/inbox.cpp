@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "transport/udp/tuning.hpp"
-
 namespace landfall {
 namespace {
 
@@ -38,10 +36,8 @@ void Inbox::notice(const Header& header, const Arrival& arrival) {
 /// Returns how long before the newest datagram this one was sent, if both took one route.
 std::uint32_t Inbox::see(const Header& header, const Arrival& arrival) {
   const Route route = header.feedback.route();
-  const bool is_probe = header.kind == Kind::probe;
   const auto sighting = [&] {
-    const bool is_data = header.kind <= Kind::reply && header.length > kSmallPayload;
-    return Sighting{arrival, header.stamp, route, is_data, is_probe};
+    return Sighting{arrival, header.stamp, route, header.kind == Kind::probe};
   };
   if (newest_ && newest_->route != route) return see_other_route(sighting()), 0;
   if (newest_ && newest_->stamp - header.stamp < kPlausibleLateness)
@@ -68,8 +64,7 @@ void Inbox::see_other_route(Sighting sighting) {
 Inbox::Sighting Inbox::take_echo() {
   echoed_newest_last_ = unechoed_.empty() || (!newest_->is_echoed && !echoed_newest_last_);
   if (echoed_newest_last_) {
-    // One datagram must count only once as a sample of its rail.
-    newest_->is_data &= !std::exchange(newest_->is_echoed, true);
+    newest_->is_echoed = true;
     return *newest_;
   }
   const Sighting other = unechoed_.front();
@@ -93,7 +88,6 @@ Feedback Inbox::report(Time now) {
   feedback.held = ShortTime(now - echoed.arrival.read);
   feedback.reordering = ShortTime(std::chrono::microseconds(std::exchange(lateness_, 0)));
   if (feedback.held.is_exact()) feedback.flags |= Feedback::kHasEcho;
-  if (echoed.is_data) feedback.flags |= Feedback::kEchoIsOfData;
   return feedback;
 }
 

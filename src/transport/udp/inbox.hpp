@@ -47,8 +47,7 @@ class Inbox {
     Arrival arrival;
     std::uint32_t stamp = 0;
     Route route;
-    bool is_data = false;
-    bool is_asked = false;  ///< It or an earlier one is a probe.
+    bool is_asked = false;  ///< It is a probe.
     bool is_echoed = false;
   };
 

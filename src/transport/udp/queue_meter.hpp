@@ -24,9 +24,9 @@ class QueueMeter {
 
   /// Call for each datagram whose `stamp` is its sender's clock in microseconds. `sender` is a node
   /// or a rank, and `number` orders its datagrams of one stamp. Returns its delay, or zero for a
-  /// stray.
+  /// stray. The time for which its sender `held` it is a delay, but no queueing.
   Duration on_arrival(std::size_t sender, std::uint32_t stamp, std::uint64_t number, WallStamp sent,
-                      Time arrived) {
+                      Time arrived, Duration held = {}) {
     if (sender >= newest_.size()) newest_.resize(sender + 1);
     Newest& newest = newest_[sender];
     if (arrived - newest.arrived > kLongestComparable) newest = {};
@@ -37,7 +37,7 @@ class QueueMeter {
       if (newest.stamp - stamp > kMostReordering) strays_ = std::min(strays_ + 1, kMostStrays);
       return {};
     }
-    const Duration queueing = newest.time_queue(stamp, arrived);
+    const Duration queueing = newest.time_queue(stamp, arrived - held);
     newest.stamp = stamp;
     newest.count = count;
     newest.is_known = true;

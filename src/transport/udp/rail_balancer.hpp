@@ -1,15 +1,12 @@
 #pragma once
 
 #include "shm/links.hpp"
-#include "transport/udp/tuning.hpp"
+#include "transport/udp/speed_meter.hpp"
 
 namespace landfall {
 
 /// Deals one socket's trains for one node among the rails, by the shares of their links, and sets
 /// those shares together with the node's other sockets. See journal/several-cards.md.
-///
-/// What is out on a link, divided by its delay, is its speed. So the shares are right when all
-/// links have the same delay, and are moved towards that.
 class RailBalancer {
  public:
   /// Sockets should differ in their `first` rail, or all would send their first train on one.
@@ -20,38 +17,32 @@ class RailBalancer {
   LinkEvidence& evidence() const { return evidence_; }
   bool carries(int rail) const { return rails_ == 1 || weights()[rail] != 0; }
 
-  /// For a train of about so many `bytes`.
-  int deal(std::uint64_t bytes) const;
+  /// For a train of about so many `bytes`, after which the socket has `more` to send.
+  int deal(std::uint64_t bytes, std::uint64_t more) const;
   /// For small datagrams: the first rail that is about as good as any.
   int preferred() const;
   void on_send(int rail, std::uint64_t bytes, std::uint32_t datagrams);
   /// They have arrived, or are lost.
   void on_gone(int rail, std::uint64_t bytes) { out_[rail] -= bytes; }
 
-  /// How much longer than the fastest to this node a datagram took. `way_out` is the difference of
-  /// the two clocks, in microseconds.
-  Duration queueing(std::uint32_t way_out, Time now);
-  /// Data that left at `sent` has taken that much longer.
-  void on_delay(int rail, Time sent, Duration queueing, Time now);
-  /// Such a datagram is lost, though later ones on its rail have arrived.
+  void on_report(const SpeedReport& report, Time now);
+  /// A datagram that left at `sent` is lost, though later ones on its rail have arrived.
   void on_loss(int rail, Time sent, Time now);
   /// It is still missing, though one that left much later, at `passed`, has arrived by another.
   /// True if that has taken the rail down.
   bool on_overtaken(int rail, Time sent, Time passed);
   /// One that left at `sent` has arrived by a rail that is down.
-  void on_return(int rail, Time sent);
+  void on_return(int rail, Time sent, Time now);
 
   /// A rail that carries nothing, if this socket should try it now.
-  std::optional<int> take_trial(Time now);
-  /// A train of padding on a slow rail has taken so long.
-  void on_trial(int rail, Duration queueing, Time now);
+  /// Its speed matters only if the socket `has_data`.
+  std::optional<int> take_trial(bool has_data, Time now);
 
  private:
   using Weights = std::array<float, kMaxRails>;
 
   Weights weights() const;
   void set_shares(const Weights& weights);
-  void restart(int rail, Time now);
 
   Links& links_;
   LinkEvidence& evidence_;

@@ -20,7 +20,7 @@ constexpr int kChoosyResends = 2;
 constexpr Duration kStampError = microseconds(1);
 /// A race that has had no answer on the flow in use is given up after this.
 constexpr Duration kLongestRace = std::chrono::seconds(1);
-/// With one rail only readers of the link need its delay, and no step should pay for that.
+/// A link's delay is in shared memory, which not every small step should write to.
 constexpr Duration kDelayPeriod = milliseconds(10);
 
 bool is_same(Time echo, Time sent) {
@@ -29,11 +29,11 @@ bool is_same(Time echo, Time sent) {
 
 }  // namespace
 
-Route Routes::deal(std::uint64_t bytes, Time now) {
+Route Routes::deal(std::uint64_t bytes, std::uint64_t more, Time now) {
   const bool is_small = bytes < kLeastDealt;
   if (now != train_.at || (!is_small && train_.bytes + bytes > kTrainBytes)) {
     if (is_small) return on_rail(balancer_.preferred());
-    train_ = {now, 0, balancer_.deal(bytes)};
+    train_ = {now, 0, balancer_.deal(bytes, more)};
   }
   train_.bytes += bytes;
   return on_rail(train_.rail);
@@ -75,18 +75,18 @@ std::vector<Route> Routes::for_probe(bool is_long_silent, Time now) {
 /// A socket that has found a rail down tries it at once, since only its own flow may be dead.
 std::optional<int> Routes::take_trial(Time now) {
   if (rails() == 1) return std::nullopt;
-  return failed_rail_ ? std::exchange(failed_rail_, {}) : balancer_.take_trial(now);
+  return failed_rail_ ? std::exchange(failed_rail_, {})
+                      : balancer_.take_trial(train_.at == now, now);
 }
 
 Routes::Scouting Routes::scout(bool were_queued, RaceBudget& budget, Time now) {
   Scouting scouting;
   if (const std::optional<int> rail = take_trial(now)) {
     scouting.routes = {on_rail(*rail)};
-    if (balancer_.link(*rail).state() == LinkState::slow) {
-      scouting.aim = Scouting::Aim::speed;
-      trial_at_ = now;
+    scouting.seeks_route = balancer_.link(*rail).state() == LinkState::down;
+    if (!scouting.seeks_route) {
+      scouting.padding = train_.bytes;
     } else {
-      scouting.aim = Scouting::Aim::life;
       add_spares(*rail, scouting.routes);
     }
   } else if (were_queued && flows_ > 1 && !is_racing(now) && budget.take(now)) {
@@ -105,23 +105,19 @@ void Routes::on_echo(const Echo& echo, Duration round_trip, Time now) {
   const int rail = echo.route.rail;
   Link& link = balancer_.link(rail);
   if (link.state() == LinkState::down) {
-    balancer_.on_return(rail, echo.sent + 2 * kStampError);
+    balancer_.on_return(rail, echo.sent + 2 * kStampError, now);
     if (link.state() != LinkState::down) rails_[rail].flow = echo.route.flow;
   }
   find_silent_routes(echo, round_trip);
-  const bool is_wanted = rails() != 1 || (echo.is_of_data && now - delay_shown_at_ > kDelayPeriod);
   const bool may_race = race_ && now - race_->began < kLongestRace;
-  if (!echo.way_out || (!is_wanted && !may_race)) return;
-
-  const Duration queueing = balancer_.queueing(*echo.way_out, now);
-  if (may_race) judge_race(echo, queueing, now);
-  if (echo.is_of_data) {
-    delay_shown_at_ = now;
+  const bool is_due = now - rails_[rail].delay_shown_at > kDelayPeriod;
+  if (!echo.way_out || (!is_due && !may_race)) return;
+  const Duration queueing = balancer_.evidence().way_out.excess(*echo.way_out, now);
+  if (is_due && echo.route == on_rail(rail)) {
+    rails_[rail].delay_shown_at = now;
     link.on_delay(queueing);
-    if (rails() != 1) balancer_.on_delay(rail, echo.sent, queueing, now);
-  } else if (trial_at_ != kNever && is_same(echo.sent, trial_at_)) {
-    balancer_.on_trial(rail, queueing, now);
   }
+  if (may_race) judge_race(echo, queueing, now);
 }
 
 /// Silence counts against a route only once the peer has answered on another.

@@ -37,15 +37,13 @@ class Routes {
   struct Echo {
     Route route;
     Time sent;
-    std::optional<std::uint32_t> way_out;  ///< See RailBalancer::queueing.
-    bool is_of_data = false;
+    std::optional<std::uint32_t> way_out;  ///< See ShortestWay.
   };
 
   /// Probes that nothing waits for.
   struct Scouting {
-    enum class Aim { race, speed, life };
-
-    Aim aim = Aim::race;  ///< One for speed must follow a train of padding.
+    std::uint64_t padding = 0;  ///< If not 0, so many bytes of it go in place of a probe.
+    bool seeks_route = false;
     std::vector<Route> routes;
   };
 
@@ -55,8 +53,9 @@ class Routes {
   Route on_rail(int rail) const { return {static_cast<std::uint8_t>(rail), rails_[rail].flow}; }
 
   /// For new pieces of so many `bytes`, headers included. What fits one train gets one route.
-  Route for_pieces(std::uint64_t bytes, Time now) {
-    return rails() == 1 ? on_rail(0) : deal(bytes, now);
+  /// The socket has `more` to send after them.
+  Route for_pieces(std::uint64_t bytes, std::uint64_t more, Time now) {
+    return rails() == 1 ? on_rail(0) : deal(bytes, more, now);
   }
   /// For a piece that has been resent so many `times` before, and is now lost on `last`.
   Route for_resend(Route last, int times) const;
@@ -79,6 +78,7 @@ class Routes {
   void on_gone(Route route, std::uint64_t bytes) {
     if (rails() != 1) balancer_.on_gone(route.rail, bytes);
   }
+  void on_report(const SpeedReport& report, Time now) { balancer_.on_report(report, now); }
   void on_echo(const Echo& echo, Duration round_trip, Time now);
   /// A piece that left at `sent` is lost, though later ones on its route have arrived.
   void on_loss(Route route, Time sent, Time now) {
@@ -96,6 +96,7 @@ class Routes {
     int unanswered = 0;      ///< Probes in a row, of which
     Time first_asked;        ///< the first
     Time last_asked;         ///< and the last left then.
+    Time delay_shown_at;
   };
 
   /// One probe on each flow of a rail, all at once.
@@ -108,7 +109,7 @@ class Routes {
     unsigned last_winners = 0;
   };
 
-  Route deal(std::uint64_t bytes, Time now);
+  Route deal(std::uint64_t bytes, std::uint64_t more, Time now);
   Route next_spare(int rail);
   std::optional<int> take_trial(Time now);
   void find_silent_routes(const Echo& echo, Duration round_trip);
@@ -124,8 +125,6 @@ class Routes {
     int rail = 0;
   } train_;  ///< The last one.
   std::optional<int> failed_rail_;
-  Time trial_at_ = kNever;
-  Time delay_shown_at_;
   std::unique_ptr<Race> race_;
 };
 

@@ -123,7 +123,11 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   if (header.kind > Kind::probe) return socket_.counts.rejected.add();
   egress_.meter().on_receive(egress_.node_of(header.sender), header.feedback.route().rail,
                              sizeof header + datagram.payload.size());
-  if (header.kind == Kind::probe && (header.flags & kOnlyPads) != 0) return;
+  const bool only_pads = header.kind == Kind::probe && (header.flags & kOnlyPads) != 0;
+  if (node_.job.rails > 1 &&
+      (only_pads || (header.kind <= Kind::reply && header.length > kSmallPayload)))
+    speed_meter_.on_arrival(egress_.node_of(header.sender), header, socket_.now - waited);
+  if (only_pads) return;
   has_received_ = true;
   has_worked_ |= header.kind < Kind::ack;
   if (header.kind <= Kind::reply) {
@@ -171,7 +175,10 @@ void UdpEndpoint::measure(Bytes bytes, Time arrived) {
 }
 
 void UdpEndpoint::measure(const Header& header, Time arrived) {
-  if (header.kind == Kind::ack) return;
+  // What tries a rail that is set aside waits in a queue that holds up nothing else.
+  const bool is_trial = header.kind == Kind::probe && (header.flags & kFullProbe) == 0 &&
+                        (header.flags & (kOnlyPads | kSeeksRoute)) != 0;
+  if (header.kind == Kind::ack || is_trial) return;
   queue_meter_.on_arrival(header.sender, header.stamp, header.number, header.wall_stamp, arrived);
 }
 
@@ -228,6 +235,7 @@ void UdpEndpoint::serve(Connection& from, const Datagram& piece) {
 
 bool UdpEndpoint::finish(bool hurry) {
   end_train();
+  for (const auto& [peer, report] : speed_meter_.take_reports()) connection(peer).send_ack(report);
   review_inflow();
   grant();
   poll(hurry);

@@ -106,6 +106,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   Egress egress_;
   Ingress ingress_;
   QueueMeter queue_meter_;
+  SpeedMeter speed_meter_{node_.status};
   SocketState socket_;
 
   std::vector<std::unique_ptr<Connection>> connections_;  ///< In the order of the deadlines.

@@ -19,6 +19,7 @@ enum class Kind : std::uint8_t {
   cancel,   ///< No more comes for this region. Its `offset` is credit that will stay unused.
   // Not numbered.
   ack,    ///< Has a bit for each number from the first missing one, rounded down to 64.
+          ///< Its address is a SpeedReport.
   probe,  ///< Asks for an acknowledgment. Its `offset` is the whole demand, and `source` counts the
           ///< full ones.
   heartbeat,
@@ -89,7 +90,6 @@ struct Feedback {
     kHasEcho = 1,
     kHasGap = 2,  ///< A number above `next` has come. Only an acknowledgment says which.
     kQueued = 4,  ///< This end's datagrams wait too long on their way.
-    kEchoIsOfData = 32,
   };
 
   std::uint64_t next = 0;  ///< The first missing number.

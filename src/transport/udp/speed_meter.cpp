@@ -1,0 +1,79 @@
+#include "transport/udp/speed_meter.hpp"
+
+#include <utility>
+
+namespace landfall {
+namespace {
+
+/// A stamp is that of its pass, which takes about this long. So that is added to each delay, and
+/// links that differ by less count as alike.
+constexpr Duration kDelayNoise = std::chrono::microseconds(100);
+/// A report follows once a link has been busy for so long,
+constexpr Duration kBusyPerReport = std::chrono::milliseconds(10);
+/// or after this time.
+constexpr Duration kLongestReportGap = std::chrono::milliseconds(100);
+/// What is left of the older measurements after each report.
+constexpr float kKept = 0.75F;
+
+/// Returns by how much the time from `from` to `until` lengthens the link's busy time. Sockets are
+/// read in any order, so it may lie before the newest stretch.
+Duration add_busy_time(LinkEvidence::Inward& link, Time from, Time until) {
+  if (from > link.busy_until.get()) {
+    link.idle_from.set(link.busy_until.get());
+    link.idle_until.set(from);
+    link.busy_until.set(from);
+  }
+  from = std::max(from, link.idle_from.get());
+  const Duration earlier = std::max(std::min(until, link.idle_until.get()) - from, Duration{});
+  const Duration later = std::max(until - link.busy_until.get(), Duration{});
+  link.idle_until.set(link.idle_until.get() - earlier);
+  link.busy_until.set(link.busy_until.get() + later);
+  return earlier + later;
+}
+
+}  // namespace
+
+void SpeedMeter::on_arrival(int node, const Header& header, Time arrived) {
+  const int rail = header.feedback.route().rail;
+  if (header.sender != batch_.peer || rail != batch_.rail || header.stamp != batch_.stamp)
+    count_batch();
+  if (batch_.bytes == 0) batch_ = {node, header.sender, rail, header.stamp, arrived};
+  batch_.last_arrived = arrived;
+  batch_.bytes += sizeof header + header.length;
+  batch_.ends_trial |= header.kind == Kind::probe && (header.flags & kEndsPut) != 0;
+}
+
+void SpeedMeter::count_batch() {
+  if (batch_.bytes == 0) return;
+  LinkEvidence& evidence = status_.link_evidence[batch_.node];
+  LinkEvidence::Inward& link = evidence.inward[batch_.rail];
+  const Time now = batch_.last_arrived;
+  const Time sent = batch_.first_arrived -
+                    evidence.way_in.excess(stamp_of(batch_.first_arrived) - batch_.stamp, now);
+  const Duration busy = add_busy_time(link, sent, now + kDelayNoise);
+  link.bytes.add(static_cast<float>(std::exchange(batch_.bytes, 0)));
+  link.busy.add(static_cast<float>(busy.count()));
+  link.unreported.add(busy + Duration(1));
+  if (link.unreported.get() < kBusyPerReport && !batch_.ends_trial &&
+      now - evidence.reported_at.get() < kLongestReportGap)
+    return;
+
+  evidence.reported_at.set(now);
+  SpeedReport report;
+  for (int rail = 0; rail < kMaxRails; ++rail) {
+    LinkEvidence::Inward& each = evidence.inward[rail];
+    report.speeds[rail] = each.bytes.get() / (each.busy.get() + 1);
+    if (each.unreported.get() != Duration{}) report.fresh_rails |= 1U << rail;
+    each.unreported.set({});
+    each.bytes.set(each.bytes.get() * kKept);
+    each.busy.set(each.busy.get() * kKept);
+  }
+  due_.push_back({batch_.peer, report});
+}
+
+std::vector<SpeedMeter::Due> SpeedMeter::take_reports() {
+  count_batch();
+  return std::exchange(due_, {});
+}
+
+}  // namespace landfall
