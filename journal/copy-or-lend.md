@@ -53,7 +53,7 @@ These figures come from other runs, whose ranges were not kept.
 | Change | Result |
 |---|---|
 | Spin while an owner copies, which saves two wake-ups for each request (`99a4704`) | 18.4 to 9.3 ms at 1×16 with 1 MiB. The table's row for the owner is older. `aac45c7` spins on shared cores too. |
-| Lend to carriers, the neighbours that send a rank's blocks to other nodes (`aac45c7`) | A gain of 4% at 8 KiB, and 18% at 32 KiB |
+| Lend to carriers, the neighbours that send a rank's blocks to other nodes (`aac45c7`) | A gain of 4% at 8 KiB, and 18% at 32 KiB. It was [undone](reader-thread.md). |
 | Leave rows of 1 KiB to their owner (`aac45c7`) | Faster than through the kernel |
 | Order small blocks in tiles, so that one `recvmmsg` holds 7 adjacent blocks for each of 4 ranks | 187 to 179 ms at 32×16, and 49.0 to 47.3 at 16×16 with MTU 1,500. It is only a sketch, and not in the product. |
 | Read whole rows ahead | A loss of 10% |

@@ -10,8 +10,9 @@ another program 0.4.1 gave the error after 0.3 s.
 
 **Cause.** [The lane waits for the address space](locked-address-space-ends-job.md), and the PE for the lane, since nothing may land after its error.
 
-The same holds for [lent blocks](../copy-or-lend.md): for their owner while a lane writes them, and for a neighbour that is within `process_vm_readv`. An independent tester (a model) withheld a neighbour's page, and the reader's error came after 9 to 10 s, when that neighbour was gone. **0.4.1 did not have this**, and no test shows it yet. The only known cure is not to read neighbours in place.
+The same holds for the owner of [lent blocks](../copy-or-lend.md) while a lane writes them. A neighbour that reads them was held too, which [is fixed](../reader-thread.md).
 
 **Not tried.** A killed lane that has yet to get the lock copies nothing, so the PE need not wait for it. But the PE cannot tell that from a lane that is within its copy.
+`process_mrelease` on the killed engine would take away what such a lane copies from, but only where that is private memory.
 
 **Test.** `known.long-mmap-holds-back-error`.

@@ -138,7 +138,9 @@ void Schedule::place_send(bool may_leave_to_ranks) {
     const Traffic once{1, all.bytes / all.blocks};
     lanes_get_copy = neighbours_get_copy = takes_copy(send_, Borrower::many, once);
   } else if (!packs_) {
-    neighbours_get_copy = takes_copy(send_, Borrower::neighbours, by_neighbours);
+    const bool has_carriers = is_carried && totals_.outgoing.bytes != 0;
+    neighbours_get_copy =
+        takes_copy(send_, has_carriers ? Borrower::many : Borrower::neighbours, by_neighbours);
     lanes_get_copy = takes_copy(send_, Borrower::lanes, by_lanes);
   }
   if (lanes_get_copy || neighbours_get_copy) {

@@ -40,6 +40,18 @@ bool Sources::try_to_read(const Source& source, std::byte* into) {
   return !static_cast<Reader*>(source.reader)->copy({&source.bytes, 1}, into);
 }
 
+bool Sources::begin_read(const Source& source, std::byte* into) {
+  return source.reader != nullptr &&
+         static_cast<Reader*>(source.reader)->begin_read(source.bytes, into);
+}
+
+bool Sources::Reader::begin_read(Bytes part, std::byte* into) {
+  const Neighbourhood& neighbours = sources_.neighbours_;
+  line_up({&part, 1}, into, sources_.stretches_);
+  return index_ != neighbours.team().index() &&
+         sources_.lent_.begin_read(neighbours.local_of(index_), sources_.stretches_);
+}
+
 std::optional<ProcessMemory::Fault> Sources::Reader::copy(std::span<const Bytes> parts,
                                                           std::byte* into) {
   const Neighbourhood& neighbours = sources_.neighbours_;

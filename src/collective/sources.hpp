@@ -34,6 +34,9 @@ class Sources {
   /// Reads straight into the program's memory. A failure is nobody's error, since that memory may
   /// be at fault.
   static bool try_to_read(const Source& source, std::byte* into);
+  /// The same for several at once. See LentMemory.
+  static bool begin_read(const Source& source, std::byte* into);
+  std::size_t finish_reads() { return lent_.finish_reads(); }
 
  private:
   /// Reads what a neighbour has lent, or this rank's own blocks if they have gaps.
@@ -43,6 +46,7 @@ class Sources {
 
     bool read(std::span<const Bytes> parts, std::byte* into) override;
     std::optional<ProcessMemory::Fault> copy(std::span<const Bytes> parts, std::byte* into);
+    bool begin_read(Bytes part, std::byte* into);
 
    private:
     Sources& sources_;

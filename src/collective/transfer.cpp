@@ -5,6 +5,12 @@
 #include "collective/two_movers.hpp"
 
 namespace landfall {
+namespace {
+
+/// More than a pass copies otherwise, since each hand-over to the ReaderThread costs about 5 us.
+constexpr std::size_t kReadBytesPerPass = 4 * kCopyBytesPerPass;
+
+}  // namespace
 
 Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
                    const StepId& id, RegionId region)
@@ -111,23 +117,53 @@ void Transfer::note_copy(int source, const Source& from) {
   const std::uint64_t parts =
       schedule_.is_shared() && from.reader != nullptr ? to.bytes / kCopyBytesPerPass : 0;
   const std::uint64_t start = parts * team_.index() / neighbours_.size() * kCopyBytesPerPass;
-  copies_.push({{from.bytes.subspan(start), from.reader}, to.offset + start});
-  if (start != 0) copies_.push({{from.bytes.first(start), from.reader}, to.offset});
+  const std::uint64_t whole = round_up(to.bytes, kCopyBytesPerPass);
+  for (std::uint64_t done = 0; done < whole; done += kCopyBytesPerPass) {
+    const std::uint64_t offset = (start + done) % whole;
+    const Bytes part = from.bytes.subspan(offset, std::min(to.bytes - offset, kCopyBytesPerPass));
+    copies_.push({{part, from.reader}, to.offset + offset});
+  }
 }
 
 bool Transfer::copy() {
   std::size_t copied = 0;
   while (is_open_ && !has_failed_ && !copies_.empty() && copied < kCopyBytesPerPass) {
-    auto& [from, to] = copies_.front();
-    const std::size_t bytes = std::min(from.bytes.size(), kCopyBytesPerPass);
-    has_failed_ = !copy({from.bytes.first(bytes), from.reader}, to);
-    copied += bytes;
-    from.bytes = from.bytes.subspan(bytes);
-    to += bytes;
-    if (from.bytes.empty()) copies_.pop();
+    const std::size_t read = read_several();
+    copied += read;
+    if (read != 0) continue;
+    const auto [from, to] = copies_.pop();
+    has_failed_ = !copy(from, to);
+    copied += from.bytes.size();
   }
   copied_ += copied;
   return copied != 0;
+}
+
+/// Makes as many of the first copies as the kernel takes at once, and returns their bytes.
+std::size_t Transfer::read_several() {
+  if (copies_.front().from.reader == nullptr) return 0;
+  const BlockBuffer& receive = schedule_.receive();
+  const std::size_t room = receive.has_gaps()
+                               ? std::min(kCopyBytesPerPass, schedule_.receive_bytes())
+                               : kReadBytesPerPass;
+  if (receive.has_gaps()) between_.resize(std::max(between_.size(), room));
+  for (std::size_t index = 0, used = 0; index < copies_.size(); ++index) {
+    const auto& [from, to] = copies_[index];
+    std::byte* into =
+        receive.has_gaps() ? between_.data() + used : receive.at({to, from.bytes.size()}).data();
+    used += from.bytes.size();
+    if (used > room || !Sources::begin_read(from, into)) break;
+  }
+  std::size_t read = 0;
+  for (std::size_t left = sources_.finish_reads(); left > 0; --left) {
+    const auto [from, to] = copies_.pop();
+    if (receive.has_gaps()) {
+      receive.write(to, Bytes(between_).subspan(read, from.bytes.size()),
+                    parts_.is_bulk(schedule_.receive_bytes()));
+    }
+    read += from.bytes.size();
+  }
+  return read;
 }
 
 bool Transfer::copy(const Source& from, std::uint64_t to) {

@@ -45,6 +45,7 @@ class Transfer {
   bool take_neighbour(int index, bool all_entered);
   bool take_relay(int index);
   void note_copy(int source, const Source& from);
+  std::size_t read_several();
   bool copy(const Source& from, std::uint64_t to);
 
   const StepParts& parts_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "shm/owners_copy.hpp"
+#include "shm/reader_thread.hpp"
 
 namespace landfall {
 namespace {
@@ -43,7 +44,9 @@ bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes by
 
 std::optional<Fault> LentMemory::copy(int local, Use use, ProcessMemory::Stretches stretches) {
   const LocalRank& rank = node_.ranks[local];
-  if (std::ranges::all_of(stretches, is_real)) {
+  if (reader_ != nullptr) {
+    if (begin_read(local, stretches) && finish_reads() != 0) return std::nullopt;
+  } else if (std::ranges::all_of(stretches, is_real)) {
     const auto fault = copy_by_kernel(rank, use, stretches);
     // A signal handler, or a pager for user mode, serves only the owner's own faults.
     const bool has_owner = rank.queues->pid != 0;
@@ -53,6 +56,19 @@ std::optional<Fault> LentMemory::copy(int local, Use use, ProcessMemory::Stretch
     if (!copy_by_kernel(rank, use, rows_)) return std::nullopt;
   }
   return have_owner_copy(node_, local, use, stretches, status_);
+}
+
+bool LentMemory::begin_read(int local, ProcessMemory::Stretches stretches) {
+  const LocalRank& rank = node_.ranks[local];
+  if (!translate(local, stretches)) return false;
+  if (reader_ != nullptr) return reader_->add(*rank.queues, rows_);
+  if (copy_by_kernel(rank, Use::read, rows_)) return false;
+  ++reads_;
+  return true;
+}
+
+std::size_t LentMemory::finish_reads() {
+  return reader_ != nullptr ? reader_->run() : std::exchange(reads_, 0);
 }
 
 bool LentMemory::translate(int local, ProcessMemory::Stretches stretches) {

@@ -18,11 +18,16 @@ class LentMemory {
   /// For a lane, which shows on its `status` when it waits.
   LentMemory(const Node& node, ThreadStatus& status) : node_(node), status_(&status) {}
   /// For a rank.
-  LentMemory(const Node& node, const NodeMemory& memory) : node_(node), memory_(&memory) {}
+  LentMemory(const Node& node, NodeMemory& memory)
+      : node_(node), memory_(&memory), reader_(memory.reader_thread()) {}
 
   /// Where the kernel cannot or may not copy, it waits for the owner to, or for the node's halt.
   [[nodiscard]] std::optional<ProcessMemory::Fault> copy(int local, Use use,
                                                          ProcessMemory::Stretches stretches);
+  /// For a rank that has several reads to make. False if this one cannot join the others.
+  bool begin_read(int local, ProcessMemory::Stretches stretches);
+  /// How many of those have succeeded before the first that has not.
+  std::size_t finish_reads();
 
  private:
   bool translate(int local, ProcessMemory::Stretches stretches);
@@ -30,6 +35,8 @@ class LentMemory {
   const Node& node_;
   ThreadStatus* status_ = nullptr;
   const NodeMemory* memory_ = nullptr;
+  ReaderThread* reader_ = nullptr;
+  std::size_t reads_ = 0;  ///< Those that were made at once, for lack of that thread.
   std::vector<ProcessMemory::Stretch> rows_;
 };
 

@@ -129,6 +129,7 @@ void Memory::open_to_node(const Segment& segment) {
   if (segment.config().survives_calls_by_pid) queues.gate = gate_.emplace().key();
   queues.pid = getpid();
   queues.is_out_of_reach = queues.gate.address == 0 || process_memory_error_ != 0;
+  reader_thread_ = std::make_unique<ReaderThread>(segment.status().halt);
   copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt);
 }
 

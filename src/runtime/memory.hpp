@@ -13,6 +13,7 @@
 #include "shm/gate.hpp"
 #include "shm/lazy_mapping.hpp"
 #include "shm/node_memory.hpp"
+#include "shm/reader_thread.hpp"
 
 namespace landfall {
 
@@ -59,6 +60,7 @@ class Memory final : public NodeMemory {
   RowMaps* row_maps() const override;
   std::uint64_t least_mapped_row() const override;
   bool prepare_to_lend() override { return copy_thread_ && copy_thread_->start(); }
+  ReaderThread* reader_thread() override { return reader_thread_.get(); }
   bool may_alias(const Extent& read, const Extent& written) const override;
   bool is_mapped(const Extent& addresses) const override;
   void fault_in(const Extent& addresses, Use use) const override;
@@ -128,6 +130,7 @@ class Memory final : public NodeMemory {
   const Segment* segment_ = nullptr;
   std::optional<Gate> gate_;
   std::optional<CopyThread> copy_thread_;
+  std::unique_ptr<ReaderThread> reader_thread_;
   std::function<void(const Error&)> give_up_;
   LongWork::Check check_;
 

@@ -7,11 +7,13 @@
 
 namespace landfall {
 
+class ReaderThread;
+
 /// Who needs some of a rank's blocks.
 enum class Borrower : std::uint8_t {
   lanes,
   neighbours,
-  many,  ///< Each block is read several times.
+  many,  ///< Each block is read several times, or by carriers, who read one at a time.
 };
 
 /// Some of one side's blocks.
@@ -63,6 +65,8 @@ class NodeMemory {
   virtual bool is_mapped(const Extent& /*addresses*/) const { return true; }
   /// Call it before lending memory. False if nobody would serve the loans().
   virtual bool prepare_to_lend() { return false; }
+  /// Null if this rank may read its neighbours itself, since no such read can block.
+  virtual ReaderThread* reader_thread() { return nullptr; }
   /// Null if only this rank may copy blocks with gaps.
   virtual RowMaps* row_maps() const { return nullptr; }
   /// The same for shorter rows than this.

@@ -316,6 +316,36 @@ TEST(HeldNeighbour, APageThatIsGoneForLongerThanALeaseOnlySlowsTheStep) {
   EXPECT_TRUE(holds_alltoall(job.world(), receive.words(), 0));
 }
 
+/// Rank 0 withholds the page until rank 1 has its error.
+TEST(HeldNeighbour, GetsItsErrorWithoutThePageAndNothingLandsLater) {
+  const int pager = static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC));
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_THREAD_ID, .ioctls = 0};
+  if (ioctl(pager, UFFDIO_API, &api) != 0) GTEST_SKIP() << "userfaultfd needs root";
+  if (is_under_yama()) GTEST_SKIP() << "under Yama neighbours get a copy";
+  Job job(bootstrap());
+  const Pages send(job), receive(job);
+  Plan plan = copy_of_world(job).plan_alltoall(send.words(), receive.words());
+  if (job.rank() != 1) start_and_touch_pages(plan);
+  uffdio_register area{{std::uintptr_t(send.page_of(1)), std::uint64_t(getpagesize())},
+                       UFFDIO_REGISTER_MODE_MISSING,
+                       0};
+  if (job.rank() == 0) {
+    EXPECT_EQ(ioctl(pager, UFFDIO_REGISTER, &area), 0);
+    madvise(send.page_of(1), 1, MADV_DONTNEED);
+  }
+  bootstrap()->allgather("");
+  if (job.rank() == 1) plan.start();
+  uffd_msg fault{};
+  if (job.rank() == 0 && read(pager, &fault, sizeof fault) > 0) job.abort("a page is withheld");
+  EXPECT_TRUE(fails(Code::rank_aborted, "a page is withheld", [&] { plan.wait(); }));
+  std::ranges::fill(receive.words(), 7);
+  const std::string reader =
+      bootstrap()->allgather(std::to_string(fault.arg.pagefault.feat.ptid))[0];
+  close(pager);
+  EXPECT_TRUE(eventually([&] { return !std::filesystem::exists("/proc/self/task/" + reader); }));
+  EXPECT_EQ(std::ranges::count(receive.words(), 7U), std::ssize(receive.words()));
+}
+
 /// The kernel's copies reach neither a signal handler nor a pager for user mode.
 TEST(OrdinaryMemory, APageThatGoesDuringAStepIsFetchedByItsOwner) {
   TestJob job;
