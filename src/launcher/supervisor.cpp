@@ -35,6 +35,9 @@ constexpr Duration kKillInterval = 100ms;
 /// A gap between two advances of more than two of these is this launcher's own pause.
 constexpr Duration kTick = 250ms;
 constexpr Duration kLookInterval = 1s;
+constexpr Duration kMachineLookInterval = 100ms;
+/// From the limit for a silent machine until ranks that wait in MPI have ended, with some slack.
+constexpr Duration kTimeToEndMpi = 750ms;
 /// In silence limits. Far more than a harmless pause or cut.
 constexpr int kPatienceWithLostJob = 4;
 /// Few, since each reads all of /proc.
@@ -93,13 +96,15 @@ bool Supervisor::is_over() const { return hung_up_ && (can_end_no_more_ || !has_
 Time Supervisor::deadline() const {
   const Time own = std::min(next_sweep_, next_kill_);
   if (hung_up_) return own;
-  return std::min({own, advanced_at_ + kTick, next_look_, gather_.deadline(),
+  return std::min({own, advanced_at_ + kTick, next_look_, next_machine_look_, gather_.deadline(),
                    rendezvous_.deadline(), ranks_are_gone() ? end_of_grace_ : kNever});
 }
 
 void Supervisor::excuse_own_pause(Time now) {
   const Duration pause = now - std::exchange(advanced_at_, now) - kTick;
   if (pause <= kTick) return;
+  // The whole machine may have stood still, and the others need a moment to be heard again.
+  if (pause > kLookInterval) next_machine_look_ = now + 2 * kLookInterval;
   gather_.excuse(pause);
   rendezvous_.excuse(pause);
   put_off(end_of_grace_, pause);
@@ -136,6 +141,7 @@ void Supervisor::talk(Time now) {
     outcome_.note_error("the ranks on other machines have not finished");
   }
   if (now >= next_look_) look(now);
+  if (now >= next_machine_look_) look_for_lost_mpi(now);
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
@@ -319,6 +325,21 @@ void Supervisor::look_for_stopped_mpi(Time now) {
     if (rank.stopped_looks <= kLooksAtStoppedRank) continue;
     return fail(fmt::format("{} uses MPI, and has been stopped for {}",
                             launch_.layout.name_rank(rank.number), format_duration(limit)));
+  }
+}
+
+/// The limit is 4.25 s by default. TCP may be silent for 4 s around a harmless cut of 2 s.
+void Supervisor::look_for_lost_mpi(Time now) {
+  const Duration limit = time_for_errors(settings_) - kTimeToEndMpi;
+  next_machine_look_ = now + kLookInterval;
+  if (!launch_.seat || outcome_.failed()) return;
+  const auto rank =
+      std::ranges::find_if(running_, [&](const auto& each) { return is_unwatched(each.second); });
+  if (rank == running_.end()) return;
+  next_machine_look_ = now + kMachineLookInterval;
+  if (const std::optional<int> node = rendezvous_.silent_node(limit)) {
+    fail(fmt::format("rank {} uses MPI, and the machine of node {} does not answer",
+                     rank->second.number, *node));
   }
 }
 

@@ -67,6 +67,7 @@ class Supervisor {
   bool is_unwatched(const Rank& rank) const;
   void look(Time now);
   void look_for_stopped_mpi(Time now);
+  void look_for_lost_mpi(Time now);
   void look_for_lost_job(Time now);
   void begin_ending(Time now, Duration allowance);
   void begin_ending_mpi(Time now);
@@ -97,6 +98,7 @@ class Supervisor {
   Time lost_since_ = kNever;  ///< Every look since has found the job lost.
   Time next_look_ = kNever;
   Time next_mpi_look_;
+  Time next_machine_look_;
   Time interrupted_at_ = kNever;
   Time next_sweep_ = kNever;     ///< For ranks that cannot handle an error anyway.
   Time end_of_grace_ = kNever;   ///< For all ranks.

@@ -9,6 +9,7 @@ import signal
 import time
 from pathlib import Path
 
+from harness import wait_for
 from machines import MachinesTest, main_in_a_sandbox
 
 RANK = os.environ["MPI_RANK"]
@@ -109,6 +110,21 @@ class Cuts(MpiTest):
         self.fails(jobs[1], "node", "had to end rank 2")
         self.assertLess(time.monotonic() - began, 30, "they were given the grace of other programs")
         self.assert_no_files_are_left()
+
+    def test_a_cut_soon_ends_ranks_that_use_only_mpi(self):
+        for options in ("", "--max-restarts 1"):
+            jobs = self.boot_all("init describe receive", options)
+            jobs[0].await_text("sum 3", 2)
+            jobs[1].await_text("sum 3")
+            self.cut(1)
+            began = time.monotonic()
+            wait_for(lambda: not self.processes(Path(RANK).name[:15]), "the end of the ranks")
+            self.assertLess(time.monotonic() - began, 12, "that is the limit for stopped ranks")
+            for job in jobs:
+                job.process.send_signal(signal.SIGINT)
+                self.assertNotEqual(job.finish(), 0)
+            self.heal(1)
+        self.assertIn("uses MPI, and the machine of node 1 does not answer", self.text)
 
 
 class Handlers(MpiTest):

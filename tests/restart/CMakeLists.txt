@@ -168,6 +168,7 @@ add_restart_tests(followers Lines Losses StandIns Racks Pairs Outages Endings Tw
 add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart SmallDatagrams Plans
                   Pairs ClosedPorts OutagesBehindClosedPorts LateFirewalls FixedPorts
                   TrialsAcrossPairs PartedLaunchers DeadNetworks)
+add_restart_tests(machines Interrupts)
 add_restart_tests(cards OneDead AllDead)
 add_test(NAME restart.model_of_votes
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/model_of_votes.py)

@@ -219,6 +219,20 @@ class Cuts(MachinesTest):
         self.outlast_a_cut(f"{{wait}}; {BIN / 'saving_rank'}", 2.7, earlier_seconds=1.9)
 
 
+class Interrupts(MachinesTest):
+    def test_after_a_cut_do_not_wait_for_the_lost_machine(self):
+        ranks = "trap 'exit 0' INT; echo ready; while :; do sleep 0.05; done"
+        for machine in range(self.NODES + self.SPARES):
+            self.boot(machine, "--max-restarts 1 --startup-timeout 1h", "sh", "-c", ranks)
+        self.await_text("ready", self.NODES)
+        self.cut(1)
+        for launcher in self.launchers.values():
+            launcher.process.send_signal(signal.SIGINT)
+        for launcher in self.launchers.values():
+            launcher.finish()
+        self.assertEqual(self.launchers[0].finish(), 130, self.text)
+
+
 class Firewalls(MachinesTest):
     NODES, SPARES = 3, 1
     REJECT = "meta l4proto tcp reject with tcp reset; reject"

@@ -167,6 +167,10 @@ std::optional<int> Guest::unreachable_node() const {
   return connection_ && connection_->is_answered() ? std::nullopt : std::optional(0);
 }
 
+std::optional<int> Guest::silent_node(Duration limit) const {
+  return reached_host() && connection_.value().silence() >= limit ? std::optional(0) : std::nullopt;
+}
+
 bool Guest::owes_failure() const {
   return !has_heard_failure_ && !is_refused_ &&
          std::ranges::any_of(last_words_, [](const Fields& fields) {

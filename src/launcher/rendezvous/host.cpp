@@ -180,6 +180,15 @@ std::optional<int> Host::unreachable_node() const {
   return std::nullopt;
 }
 
+std::optional<int> Host::silent_node(Duration limit) const {
+  for (const Caller& caller : callers_) {
+    if (caller.node && !caller.is_replaced && !hub_.has_finished(*caller.node) &&
+        caller.connection.silence() >= limit)
+      return caller.node;
+  }
+  return std::nullopt;
+}
+
 void Host::finish() {
   if (switchboard_) switchboard_->stop_listening();
   const Time deadline = clock_now() + kDrainTime;

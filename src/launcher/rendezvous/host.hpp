@@ -21,6 +21,7 @@ class Host final : public Rendezvous {
   void send(const Fields& fields) override;
   bool agree_on_success(Time now) override;
   std::optional<int> unreachable_node() const override;
+  std::optional<int> silent_node(Duration limit) const override;
   void finish() override;
 
  private:

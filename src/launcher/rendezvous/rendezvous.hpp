@@ -97,6 +97,8 @@ class Rendezvous {
   virtual bool agree_on_success(Time /*now*/) { return true; }
   /// A node of the running job whose machine does not answer.
   virtual std::optional<int> unreachable_node() const = 0;
+  /// One whose machine has not been heard for so long.
+  virtual std::optional<int> silent_node(Duration limit) const = 0;
   /// Gives what is still unsent a moment to go out, and hangs up.
   virtual void finish() = 0;
 };

@@ -136,9 +136,10 @@ void AttemptAgreement::await_outcome() {
   std::map<Fate, int> first_places;
   int listed = 0;
   bool may_hear = false;
+  const bool is_told_to_end = self_.is_leaving || self_.interrupted;
   const auto await = [&](bool is_heard) {
     if (is_heard) waiting_since_ = awake_;
-    may_hear |= is_heard || (!self_.is_leaving && awake_ - waiting_since_ < rules_.patience);
+    may_hear |= is_heard || (!is_told_to_end && awake_ - waiting_since_ < rules_.patience);
   };
   for (const auto& [id, peer] : roster_.all()) {
     const int place = place_of(id);

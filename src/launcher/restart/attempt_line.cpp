@@ -68,6 +68,15 @@ std::optional<int> AttemptLine::unreachable_node() const {
   return std::nullopt;
 }
 
+std::optional<int> AttemptLine::silent_node(Duration limit) const {
+  const Time since = clock_now() - limit;
+  for (int place = 0; place < std::ssize(plan_.members); ++place) {
+    if (place != place_ && mesh_->is_unanswered_since(plan_.members[place].id(), since))
+      return place;
+  }
+  return std::nullopt;
+}
+
 Time AttemptLine::deadline() const {
   if (!own_messages_.empty()) return {};
   return hub_ ? hub_->deadline() : kNever;

@@ -33,6 +33,7 @@ class AttemptLine final : public Rendezvous {
   void excuse(Duration pause) override;
   void send(const Fields& fields) override;
   std::optional<int> unreachable_node() const override;
+  std::optional<int> silent_node(Duration limit) const override;
   void finish() override {}
 
  private:

@@ -95,7 +95,7 @@ Mesh::Mesh(Party party, std::uint64_t incarnation, Meeting meeting, EventLoop& l
 
 Mesh::Line& Mesh::line_to(const LauncherId& id, Time now) {
   const auto [entry, is_new] = lines_.try_emplace(id);
-  if (is_new) entry->second.wanted_at = entry->second.useful_at = now;
+  if (is_new) entry->second.answered_at = entry->second.wanted_at = entry->second.useful_at = now;
   return entry->second;
 }
 
@@ -311,6 +311,9 @@ void Mesh::connect(const Wanted& wanted, Time now) {
           line.outgoing && (meeting_.detours.own().empty() ? line.outgoing->is_stalled()
                                                            : line.outgoing->is_overdue());
     }
+    if (checks_stalls && !line.is_heard(now) && !is_unanswered(id))
+      line.answered_at =
+          now - (line.outgoing ? std::min(line.outgoing->silence(), party_.silence) : Duration());
     const bool is_forgotten = !line.outgoing && now > line.useful_at + kLongestSearch;
     if (is_forgotten) addresses_.erase(id);
     if (is_forgotten || now > line.wanted_at + kLingering) {
@@ -471,6 +474,10 @@ bool Mesh::is_unanswered(const LauncherId& id) const {
   const Line& line = lines_.at(id);
   if (line.outgoing) return !line.outgoing->is_answered();
   return !(line.dialer.call ? line.dialer.call->is_answered() : line.dialer.was_answered);
+}
+
+bool Mesh::is_unanswered_since(const LauncherId& id, Time since) const {
+  return is_unanswered(id) && std::max(lines_.at(id).heard_at, lines_.at(id).answered_at) <= since;
 }
 
 std::string Mesh::route() const {

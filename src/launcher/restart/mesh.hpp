@@ -56,6 +56,7 @@ class Mesh {
   std::vector<IpAddress> ways_to(const LauncherId& id) const;
   /// Whether a line leads to its machine, and that does not answer even as for a stopped launcher.
   bool is_unanswered(const LauncherId& id) const;
+  bool is_unanswered_since(const LauncherId& id, Time since) const;
   /// The address by which this machine reaches the others, or nothing if it is loopback. A detour
   /// does not change it.
   std::string route() const;
@@ -85,6 +86,7 @@ class Mesh {
     std::optional<TlsConnection> incoming;
     std::uint64_t incoming_number = 0;
     Time heard_at;
+    Time answered_at;  ///< By its machine, while the launcher itself was not heard.
     /// Its last connection was closed. A reset or a refusal alone may come from a firewall.
     bool has_closed = false;
     bool is_wanted_here = false;
