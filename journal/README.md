@@ -79,6 +79,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [votes](votes.md) | Processes vote on a restart, and votes move in two steps, so twin launchers never both run. | |
 | [coordinators](coordinators.md) | Three launchers are connected with all others, and all keep their votes. | |
 | [hearing-twins](hearing-twins.md) | Both twins of a node rank are heard, and a launcher outside a plan lends it its vote. | |
+| [choosing-cards](choosing-cards.md) | A ring of echoes shows which cards join all nodes, and launchers take detours round a dead one. | |
 | [data-network](data-network.md) | Launchers probe the ranks' network between attempts, and plan around dead links. | |
 | [same-run](same-run.md) | A restarted run gets its own input, output and checkpoint. | Whose checkpoint, by job-names |
 | [checkpoints-on-disk](checkpoints-on-disk.md) | A process for each node writes them, and numbered claims keep jobs apart. | |

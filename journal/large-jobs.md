@@ -21,6 +21,10 @@ MPI's fences take the same way.
 **Still square:** each node gets every node's address and every rank's port, and each rank reads the whole census from shared memory, about 200 bytes a rank.
 Node 0 sends to all nodes itself.
 
+With a gather that only copies, a rank's whole census took 1.4 ms at 1,024 ranks, 3.0 ms at 4,096, and 8.4 and 11.3 ms at 16,384. A summary for each node
+would save part of that, but not its growth: `allgather` returns a string for each rank, and each rank needs every rank's place. It would cost every job a further gather,
+or a meeting within each node, so it was not built.
+
 ## PMI
 
 Some ranks now merge eight values into one, and deflate it, until eight or fewer are left. Each level costs one more barrier.

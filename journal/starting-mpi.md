@@ -60,3 +60,9 @@ Only the handlers of the world and of communicators that have carried a call cou
 
 After a cut under `mpirun`, the last rank was gone after 4.75 to 4.85 s in four runs, of which 4.6 s is the survivors' verdict. The thread's wait was then cut by 50 ms.
 `mpirun` itself returns up to a second later.
+
+## A lost machine under ranks that use only MPI
+
+No engine watches such ranks, and their launchers used the limit for stopped ranks: 5 s without an answer, and then 12 s. They now end the attempt once a
+machine has sent nothing for 4.25 s. Less is not safe: a connection may be idle for 1 s before a cut, and after one of 2 s TCP's next try comes at 3 s.
+The price is that an outage of the launchers' network alone ends such a job sooner too, unless [another card](choosing-cards.md#the-launchers) joins them.

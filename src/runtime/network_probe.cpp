@@ -14,6 +14,8 @@ constexpr Duration kQuestionPeriod = std::chrono::milliseconds(5);
 /// A network counts as dead once the neighbour has answered so many questions on others. Answers
 /// are counted, and not time, since on a crowded machine a neighbour may begin much later.
 constexpr int kAnswersElsewhere = 20;
+/// The same for a network that is better than those. ARP asks again only after a second.
+constexpr int kAnswersOnWorse = 300;
 /// For a neighbour that answers nowhere.
 constexpr int kMostQuestions = 400;
 
@@ -48,6 +50,7 @@ NetworkProbe::NetworkProbe(Fd socket, const std::vector<Network>& networks, int 
           {from, {to, ports[peer]}, card_towards(interfaces, from, to, true)});
     }
   }
+  for (const Network& each : networks) worths_.emplace_back(each.megabits(), each.mtu());
   thread_ = start_quiet_thread([this] { run(); });
 }
 
@@ -81,8 +84,14 @@ void NetworkProbe::run() {
 
 bool NetworkProbe::is_settled(int side) const {
   const Neighbour& neighbour = neighbours_[side];
+  std::array<Worth, 2> best;  // Of the silent networks, and of the others.
+  for (std::size_t index = 0; index < worths_.size(); ++index) {
+    Worth& worth = best[answers_[side][index] ? 1 : 0];
+    worth = std::max(worth, worths_[index]);
+  }
+  const int patience = best[0] > best[1] ? kAnswersOnWorse : kAnswersElsewhere;
   return answers_[side].count() == neighbour.ways.size() ||
-         neighbour.answered_questions >= kAnswersElsewhere || neighbour.questions >= kMostQuestions;
+         neighbour.answered_questions >= patience || neighbour.questions >= kMostQuestions;
 }
 
 void NetworkProbe::ask(int side) {

@@ -46,6 +46,7 @@ class NetworkProbe {
     int last_answered = -1;
   };
   struct Datagram;
+  using Worth = std::pair<int, int>;  ///< Speed and MTU.
 
   void run();
   bool is_settled(int side) const;
@@ -56,6 +57,7 @@ class NetworkProbe {
   Fd socket_;
   std::uint64_t job_id_;
   std::array<Neighbour, 2> neighbours_;
+  std::vector<Worth> worths_;  ///< By network.
   Answers answers_;
   std::promise<Answers> result_;
   std::future<Answers> awaited_ = result_.get_future();

@@ -47,6 +47,7 @@ class BadInput(LaunchTest):
             "run --silence 1e9 -- touch ran": "from 3s to 100000h",
             "run --network stormy -- touch ran": "'stormy' is not a network profile",
             "run --network loss=200% -- touch ran": "'200%'",
+            "run --interface 10.0.0.0/33 -- touch ran": "is not a subnet",
             "run --interface nowhere0 -- touch ran": "no interface 'nowhere0'",
             "run --nodes 2 --node-rank 1 -- touch ran": "requires --rendezvous",
             f"run --nodes 2 --node-rank 2 {meet} -- touch ran": "from 0 to 1",

@@ -29,7 +29,7 @@ add_network_tests(CLASSES PathMtu Trains Addresses UnusedLink LostMachine LastWo
                   AbsentSpare StrandedLauncher MissedStart LateNode)
 add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher DebuggedRank
                   ChokedPorts LABELS no-sanitizer)
-add_network_tests(FILE test_choice.py CLASSES Unasked Asked DeadRendezvousCard)
+add_network_tests(FILE test_choice.py CLASSES Unasked Asked Ipv6 DeadRendezvousCard)
 add_network_tests(FILE test_choice.py CLASSES Doctor LABELS no-sanitizer)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST network.PathMtu network.Trains network.SharedLink network.Crowd network.TimeSlices

@@ -98,6 +98,25 @@ class Asked(Switches):
         self.assertFalse(self.has_carried("e0"))
 
 
+class Ipv6(Switches):
+    ADDRESS, PREFIX = "fd00:{}::{}", "/64 nodad"
+    FIRST = "[fd00::1]"
+
+    def test_carries_a_job_on_two_cards(self):
+        self.add_network(1)
+        both = "e0 (fd00::/64, 10 Gbit/s) and e1 (fd00:1::/64, 10 Gbit/s)"
+        self.assertEqual(self.run_job("--interface fd00::/16 --ranks-per-node 2"), both)
+        self.assertEqual(self.run_job("--max-restarts 1"), both)
+
+    def test_carries_the_data_of_launchers_that_met_over_ipv4(self):
+        self.add_network(1, mtu=9000)
+        for node, host in enumerate(self.hosts):
+            host.run(f"ip address add 10.0.0.{node + 1}/24 dev e0")
+        self.start_job(self.hosts, "10.0.0.1", "--interface e1", BLOCK, ROUNDS)
+        self.finish_job()
+        self.assertFalse(self.has_carried("e0"))
+
+
 class DeadRendezvousCard(Switches):
     """The job's data is on e1 alone, so that only the launchers are put to the test."""
 
