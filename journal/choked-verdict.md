@@ -96,14 +96,28 @@ An independent tester (a model) ran fresh seeds on the sending before and after.
 
 The tests are `sim.lossy_verdict.first_echo_is_repeated` and `sim.entangled_faults.strays_after_a_pause_are_no_queue`.
 
-## An engine's own lateness passes for a queue
+## When a member dies during the verdict
 
-An independent tester (a model) paused a real node for 3.6 s during a verdict, and its error came 17 s after it woke. That script passes since `04c53bc`.
-But the control socket has no timestamps, so what lay in it still seems to have been on its way. The simulator gives the true time, and so cannot show this.
+An independent tester (a model) shut a node down on crowded cores under `--network hostile`. Errors came after 5.5 to 12 s, where 0.4.1 took at most 4.5.
+The simulator could not show that, since its engines never waited for a core. In the new suite `late_engines` they do, and that also split steps.
 
-**A sender's lateness does the same, and that is open.** A datagram is stamped when its pass begins, and an emulated network holds it until a later pass.
-On crowded cores under `--network hostile`, traces showed 0.1 to 0.5 s of that beside the random losses, which choked the verdict.
-If a member then died, the error came after 5.5 to 12 s, where 0.4.1 took at most 4.5. No test shows it yet. Stamping a datagram as it leaves has not been tried.
+The first guess was that lateness alone was to blame. But `dying_in_overflow`, where a real link of 3 to 100 Mbit/s overflows, was as far behind 0.4.1.
+Each row adds one change, on the same 400 seeds of each suite. Engines here waited up to 150 ms at a time.
+
+| Change | `late_engines`: splits, late errors, the latest | `dying_in_overflow`: late errors, the latest |
+|---|---|---|
+| 0.4.1 | 5, 28, 5.6 s | 3, 5.5 s |
+| Before these changes | 64, 163, 21 s | 26 of 200, 32 s |
+| A heartbeat or alarm says how long its sender held it, and the socket dates its arrival. Neither wait counts as a queue. | 7, 29, 7.1 s | 39, 32 s |
+| Steps from a stranger that holds the same state are no news. Rare heartbeats had made engines greet strangers, and each new contact began the wait anew. | 6, 28, 5.6 s | 28, 7.3 s |
+| The last four decisions are volunteered after 1 s. They had changed every state just before the deadline. | 4, 4, 5.6 s | 4, 7.3 s |
+| A silent member gets ten of the present periods, and ten of the longest only up to 2 s. | 4, 4, 5.6 s | 0 |
+| Near the deadline, an engine that is heard shows its ranks the decisions that it has. They had given up on it, and failed a decided step. | no split in 3,000 | |
+
+In 40 other suites, on 400 fresh seeds each, every count of splits, late errors and wrong causes stayed the same.
+Of 48 real jobs of the tester's script on one busy core, 14 had been late, by up to 9 s. Now none was, and the slowest error took 4.4 s.
+
+About one error in 1,000 of either suite still comes just after 5 s. Its datagrams then take 0.3 to 0.5 s, which P4 adds and the judge does not.
 
 ## What is left
 
@@ -120,7 +134,7 @@ If a member then died, the error came after 5.5 to 12 s, where 0.4.1 took at mos
 The heartbeats to one contact take 21 kbit/s. At the last two rates they alone build a queue of 1.3 to 6 s each way, as the job starts and the fault strikes. That is a
 [hidden queue](bugs/hidden-queue.md). In each of the eight splits that were traced, some node had no answer to any flood. Rarer heartbeats would move this limit, so it is not shown to be the lowest.
 
-**The error is still late** on these ports, since it waits for the decisions. If a member dies during a choked verdict, the others wait ten of the longest periods for it, which is up to 10 s.
+**The error is still late** on these ports, since it waits for the decisions. If a member dies during a choked verdict, the others wait ten periods for it, which is up to 10 s while their ports stay full.
 
 **The ranks' own votes overflow such ports too**, before any fault. At 200 kbit/s and less they can keep a link's full-size probes out, so that the error blames that link.
 At 100 kbit/s, 16 open reductions can stand still for over 40 s. Both were so before. One such vote outlasted the 36 s for which an engine keeps a decision, and the step split.

@@ -16,7 +16,8 @@ overload stops that, but failed to in four ways.
 | `queued_vote_lost_node` 7800021 | For over 2 s the port passed only data for the lost node. No late datagram arrived, so the overload expired, and probes took the queue from 11 s to 15. | After a long queue, the overload lasts for as long again as that queue, up to 2 s. The error comes after 22 s, not 28. |
 
 The 22 s are two real waits. The victim's proof might be in the queue of 11 s, which puts off the alarm. The slow node may then have decided a step that
-the other survivor has in doubt, and its answer takes 6 s through what is left of the queue. Settling sooner would risk a split.
+the other survivor has in doubt, and its answer takes 6 s through what is left of the queue. Settling sooner would risk a split. That breaks P4, and is [a known issue](late-errors-behind-slow-port.md), which `sim.queued_vote_lost_node.late_behind_a_second_queue` expects.
+It is as frequent as in 0.4.1: 4 of 4,000 fresh seeds, against 5.
 
 The first form of the third fix took a proof for new only if it had moved by 25 ms at once. Urgent heartbeats move it by
 10 ms each, so a dead link on a path of 0.37 s was never found (`long_path` 691, 721 and 1709).
@@ -24,5 +25,5 @@ The first form of the third fix took a proof for new only if it had moved by 25 
 **Cost**. None measured. A wait for a link already began anew when a silent node came back.
 
 **Test**. `sim.hidden_queue_pause.probes_after_a_pause`, `sim.links_in_overload.only_one_link_is_tested`,
-`sim.queued_vote_lost_node.probes_for_the_victim` and `no_probes_in_a_lull`, `sim.long_path.urgent_beats_are_no_silence`, and in
+`sim.queued_vote_lost_node.probes_for_the_victim`, `sim.long_path.urgent_beats_are_no_silence`, and in
 `unit.LeaseOfNode`: `TellsOfAnOverloadThoughItsClockLagsAfterAPause`, `SparesASilentNodeItsFullProbes`, `SparesALongQueueItsFullProbesThroughALull`.

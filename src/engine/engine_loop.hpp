@@ -76,13 +76,34 @@ class EngineLoop {
       if constexpr (requires { logic.receive_all(datagrams); }) {
         logic.receive_all(datagrams);
       } else {
-        for (const auto& [bytes, waited] : datagrams) logic.receive(bytes, waited);
+        // One arrival that is dated too early makes all later ones seem queued. So the time counts
+        // up to `now`, and no step of the system's clock takes it back beyond the last drain.
+        const Duration into_pass = clock_now() - now;
+        for (const auto& [bytes, waited] : datagrams)
+          logic.receive(bytes, std::min(waited - into_pass, now - drained_at_));
       }
     } while (socket_.may_have_more() && ++reads < most_reads_);
+    if (!socket_.may_have_more()) drained_at_ = now;
     const bool worked = logic.finish();
-    socket_.send(logic.egress().pending());
+    if constexpr (requires { Logic::as_it_leaves; }) {
+      send_singly<Logic>(logic.egress().pending());
+    } else {
+      socket_.send(logic.egress().pending());
+    }
     logic.egress().clear();
     return worked;
+  }
+
+  /// Each may wake a thread that takes this one's core.
+  template <class Logic>
+  void send_singly(std::span<const Outgoing> rest) {
+    while (!rest.empty()) {
+      socket_.send(std::array{Logic::as_it_leaves(rest.front(), clock_now())});
+      rest = rest.subspan(1);
+      // Every further call would wait for the full socket again.
+      if (std::ranges::count(socket_.refused(), EAGAIN, &UdpSocket::Refused::error) != 0)
+        return socket_.send(rest);
+    }
   }
 
   void sleep_until(Time deadline) {
@@ -97,6 +118,7 @@ class EngineLoop {
   bool spins_;
   Spinner spinner_;
   int most_reads_;
+  Time drained_at_;  ///< When the last pass began that emptied the socket.
 };
 
 }  // namespace landfall

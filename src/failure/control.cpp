@@ -16,6 +16,8 @@ constexpr Duration kNap = std::chrono::milliseconds(25);
 
 /// A member that takes part floods more often than this.
 constexpr Duration kLongestFloodGap = std::chrono::milliseconds(150);
+/// A full port may drop so many floods of a member in a row.
+constexpr int kFloodsOfALull = 10;
 /// Members that answer so soon are behind no queue, whatever their heartbeats showed a moment ago.
 constexpr Duration kQuickEcho = std::chrono::milliseconds(50);
 
@@ -59,9 +61,12 @@ void Control::receive(Bytes bytes, Duration waited) {
   if (!datagram) return;
   const auto& [header, payload] = *datagram;
   const int sender = header.sender;
+  const Time arrived = now_ - waited;
+  waited = std::max(waited, Duration{});
   if (header.kind == Kind::heartbeat || header.kind == Kind::alarm) {
-    const Duration delay = queue_meter_.on_arrival(sender, header.stamp, header.number,
-                                                   header.wall_stamp, now_ - waited);
+    const Duration delay =
+        queue_meter_.on_arrival(sender, header.stamp, header.number, header.wall_stamp, arrived,
+                                std::chrono::microseconds(header.address.source));
     heard_at_ = now_;
     // A stray has no delay. After a pause of this engine, strays seem to be in order, since its
     // full socket has dropped their successors.
@@ -103,6 +108,13 @@ void Control::post(Kind kind, std::span<const int> nodes, Bytes payload, int mtu
     }
     egress_.send(node, header, kept, mtu);
   }
+}
+
+Outgoing Control::as_it_leaves(Outgoing datagram, Time now) {
+  Header& header = datagram.header;
+  if (header.kind == Kind::heartbeat || header.kind == Kind::alarm)
+    header.address.source = stamp_of(now) - header.stamp;
+  return datagram;
 }
 
 bool Control::on_leaving(int node, Bytes message) {
@@ -231,9 +243,10 @@ bool Control::awaits_news() const {
   const Duration patience =
       std::max(lease_.is_slow() ? silence : Duration{}, pace.stretched(silence / 3));
   if (now_ - agreement_.changed_at() > patience + 4 * lease_.queue()) return false;
-  if (is_choked() &&
-      now_ - agreement_.progressed_at() < 2 * (pace.stretched(kLongestFloodGap) + agreement_.lag()))
-    return true;
+  // Once the queue has drained, a member that stays silent for longer than is harmless is lost.
+  const Duration lull = std::max(kFloodsOfALull * pace.period(),
+                                 std::min(kFloodsOfALull * pace.slowest(), limits_.harmless));
+  if (is_choked() && now_ - agreement_.progressed_at() < lull + 2 * agreement_.lag()) return true;
   // Until the others fall silent, a missing echo does not show that they have settled without us.
   if (lease_.is_slow() && now_ - heard_at_ < longest_gap() && agreement_.awaits_echo()) return true;
   // Under loss the alarm may come only with the lease, which leaves less than a round trip.
@@ -297,7 +310,9 @@ void Control::settle() {
   // On a slow network every member is late, and a question and its answer take too long.
   agreement_.refuse_latecomers(is_near_deadline_ && !lease_.is_slow() && !is_choked() &&
                                !lease_.overload().has_late_arrivals());
-  if (is_near_deadline_) agreement_.volunteer(VerdictSender::kFewSteps);
+  // A verdict that waits for a dead member must not get these as news just before its deadline.
+  if (is_near_deadline_ || now_ - raised_at_ >= limits_.starvation)
+    agreement_.volunteer(VerdictSender::kFewSteps);
   // If the queue has drained, asking is quick, and all the decisions would only build it again.
   const bool is_asking_slow = lease_.is_slow() && now_ - raised_at_ >= kLongestFloodGap;
   const bool is_far = lease_.overload().is_distant() && now_ - raised_at_ >= kQuickEcho &&
@@ -312,9 +327,14 @@ void Control::settle() {
   };
   const bool stands = agreement_.poll(now_, send);
   if (settled_at_ == kNever) {
-    if (!agreement_.has_joined() || (!stands && age < limits_.verdict)) return;
+    if (!agreement_.has_joined()) return;
+    const bool settles = stands || age >= limits_.verdict;
+    // An engine that is heard drops no decision. Its ranks need them if it is late at the deadline.
+    if (settles ||
+        (is_near_deadline_ && agreement_.is_heard() && !std::exchange(has_published_, true)))
+      ledger_.publish_verdict(agreement_.decisions());
+    if (!settles) return;
     settled_at_ = now_;
-    ledger_.publish_verdict(agreement_.decisions());
     node_.status.is_agreed.store(agreement_.is_agreed());
     agreement_.withdraw(send);
   }

@@ -18,10 +18,14 @@ class Control {
   Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t first_number = 0);
 
   void begin(Time now);
+  /// It arrived `waited` before begin(). That is negative if it came during the pass.
   void receive(Bytes bytes, Duration waited = {});
   bool finish();
 
   Egress& egress() { return egress_; }
+  /// Call for each pending datagram just before it is sent, or the time that this thread has waited
+  /// for a core would pass for a queue in the network.
+  static Outgoing as_it_leaves(Outgoing datagram, Time now);
   Time deadline() const;
   /// For how long datagrams may lie unread, so that heartbeats do not each cost a wake-up.
   Duration nap() const;
@@ -76,6 +80,7 @@ class Control {
   Time last_beat_;  ///< On the job's clock.
   Time vote_time_;  ///< The same, less the time in which a vote may have been held up.
   bool is_near_deadline_ = false;
+  bool has_published_ = false;
   Duration shown_age_{};
   Time raised_at_;
   Time heard_at_;  ///< When a heartbeat or an alarm last came.

@@ -21,7 +21,7 @@ constexpr int kLeastLingeringFloods = 4;
 
 FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most_bytes)
     : nodes_(job.nodes), self_(self), sender_(job, self, most_bytes) {
-  for (const int contact : contacts_of(self, job.nodes)) peers_.try_emplace(contact);
+  for (const int contact : contacts_of(self, job.nodes)) peers_[contact].is_contact = true;
   relays_ = std::ssize(peers_) + 1 < nodes_;
 }
 
@@ -182,7 +182,10 @@ void FailureAgreement::receive(int sender, Bytes message, Time now, Duration del
   verdict_.lag = std::clamp(delay, verdict_.lag, verdict_.lag + kBeatPeriod);
   const int version = verdict_.version;
   // Even if it is known here, it has held up what follows it in a queue. A late copy has not.
-  if (alarm.is_news && peer.news.insert(number).second) on_progress(verdict_.progress + 1, now);
+  // Nor have the steps that a holder of this state sends to each stranger that greets it.
+  const bool is_greeting = !peer.is_contact && verdict_.state.holders.test(sender);
+  if (alarm.is_news && !is_greeting && peer.news.insert(number).second)
+    on_progress(verdict_.progress + 1, now);
   for (const Alarm::Step& step : alarm.steps) on_step(sender, step, now);
   if (alarm.state) on_summary(sender, alarm.summary, *alarm.state, now);
   sender_.on_read(sender, alarm);

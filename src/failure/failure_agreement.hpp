@@ -100,6 +100,7 @@ class FailureAgreement {
 
   /// A node that alarms or heartbeats come from.
   struct Peer {
+    bool is_contact = false;  ///< Or else a stranger: see Circle.
     Time heard;
     Alarm::Summary newest;
     std::uint64_t digest = 0;      ///< Of the state that came with `newest`.

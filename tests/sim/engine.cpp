@@ -85,6 +85,12 @@ class Driven final : public EngineThread {
     return true;
   }
 
+  Duration draw_wait_for_core() {
+    const Duration most = stage_.scenario.weather.control_stall;
+    if (kIsLane || most == Duration{} || !engine_.node_.has_halted()) return {};
+    return stage_.dice.chance(0.5) ? stage_.dice.up_to(most) : Duration{};
+  }
+
   void begin() {
     woken_ = false;
     // Stands in for the passes of idle lanes, which would make up for a lost wake-up.
@@ -115,8 +121,12 @@ class Driven final : public EngineThread {
     for (const auto pending = logic_->egress().pending(); sent_ < pending.size();) {
       busy_for_ += 300ns + Duration(pending[sent_].size() / 8);
       if (kIsLane) engine_.on_read(pending[sent_]);
-      engine_.network_.send(engine_.node_.index, thread_, pending[sent_++]);
+      const Outgoing& next = pending[sent_++];
+      engine_.network_.send(engine_.node_.index, thread_,
+                            kIsLane ? next : Control::as_it_leaves(next, engine_.clock()));
       if (!passes_moment()) return;
+      if (const Duration wait = sent_ == 1 ? draw_wait_for_core() : Duration{}; wait != Duration{})
+        return stage_.run_by(*this, stage_.now() + wait);
     }
     sent_ = 0;
     logic_->egress().clear();
@@ -127,6 +137,7 @@ class Driven final : public EngineThread {
     }
     next_ = Part::asleep;
     lag_ = stage_.draw_lag();
+    lag_ += draw_wait_for_core();
     const Time deadline = logic_->deadline();
     if (deadline != kNever) run_after(std::max(deadline - engine_.clock_offset_, done));
     if constexpr (!kIsLane) naps_until_ = done + logic_->nap();

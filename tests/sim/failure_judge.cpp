@@ -244,10 +244,12 @@ void FailureJudge::check_deadlines() {
         each.rank, start,
         polls ? std::max(each.began, fates_[node_of(each.rank)].ended) : each.ended);
     slowest_error_ = std::max(slowest_error_, waited);
-    if (waited <= kErrorDeadline + delay(starts[each.rank], each.ended) + time_for_verdict())
-      continue;
-    throw Violation("P4: rank {} had no error {:.2f} s after the silence that began at {:.2f} s",
-                    each.rank, seconds(waited), seconds(start.time_since_epoch()));
+    const Duration due = kErrorDeadline + delay(starts[each.rank], each.ended) + time_for_verdict();
+    if (waited <= due) continue;
+    throw Violation(
+        "P4: rank {} had no error {:.2f} s after the silence that began at {:.2f} s, which is "
+        "{:.2f} s late",
+        each.rank, seconds(waited), seconds(start.time_since_epoch()), seconds(waited - due));
   }
 }
 

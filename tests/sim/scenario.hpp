@@ -23,6 +23,9 @@ struct Weather {
   /// The share of a lane's passes that lose their core after a look at the ranks' orders: before
   /// they copy what has come, or before the kernel reads what they send.
   double lane_stall = 0;
+  /// After the alarm, a control thread may wait so long for a core: as it wakes, and as it
+  /// sends.
+  Duration control_stall{};
   std::uint64_t queue_bytes = 0;  ///< What a socket holds. 0: as much as its credit counts on.
   /// Bits a second, each way, of one drop-tail link between the two halves of the nodes. 0: none.
   std::uint64_t uplink_rate = 0;

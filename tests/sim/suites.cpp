@@ -136,14 +136,38 @@ void run_single_fault(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 }
 
 /// A node dies a moment after one of its ranks, so its engine may raise the alarm first.
-void run_dying_node(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+Scenario draw_dying_node(Dice& dice) {
   Scenario scenario = draw_single_fault(dice);
   scenario.faults[0].type = Type::crash_rank;
   scenario.faults.push_back({.type = Type::crash_node,
                              .rank = scenario.faults[0].rank,
                              .after = 1us + dice.up_to(dice.one_of({1ms, 10ms, 100ms})),
                              .is_punctual = true});
-  expect_agreement(scenario, play);
+  return scenario;
+}
+
+void run_dying_node(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  expect_agreement(draw_dying_node(dice), play);
+}
+
+/// The same where late engines and random loss look like a port that overflows.
+void run_late_engines(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_dying_node(dice);
+  scenario.faults[1].after = 5ms + dice.up_to(300ms);
+  scenario.profile = {.delay = 500us, .jitter = 5ms, .loss = dice.one_of({0.05, 0.1})};
+  scenario.weather.control_stall = dice.one_of({50ms, 75ms, 100ms});
+  play(scenario);
+}
+
+/// The same while the job's data overflows a link.
+void run_dying_in_overflow(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_dying_node(dice);
+  scenario.mtu = dice.one_of({1500, 9000});
+  scenario.call_bytes = 4 << 20;
+  scenario.weather.loss = dice.one_of({0.0, 0.05});
+  scenario.weather.uplink_rate = dice.one_of({3'000'000, 10'000'000, 100'000'000});
+  scenario.weather.uplink_queue = dice.one_of({50ms, 200ms, 500ms});
+  play(scenario);
 }
 
 Scenario draw_entangled(Dice& dice) {
@@ -1014,6 +1038,8 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"faults", 40'000, run_faults},
     {"single_fault", 10'000, run_single_fault},
     {"dying_node", 2000, run_dying_node},
+    {"late_engines", 2000, run_late_engines, kLate, 4, 6s},
+    {"dying_in_overflow", 1000, run_dying_in_overflow, kLate, 4, 5500ms},
     {"overlaps", 40'000, run_overlaps},
     {"in_turn", 20'000, run_in_turn},
     {"short_respites", 20'000, run_short_respites},
@@ -1040,6 +1066,8 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"choked_verdict_200", 200, run_choked_verdict<200'000>, kLate, 200, 20s},
     {"choked_verdict_100", 200, run_choked_verdict<100'000>, kLateOrWrong, 200, 30s},
     {"choked_verdict_64", 200, run_choked_verdict<64'000>, kLateOrWrong, 200, 30s},
+    {"choked_verdict_24", 0, run_choked_verdict<24'000>},
+    {"choked_verdict_16", 0, run_choked_verdict<16'000>},
     {"policed_verdict", 200, run_policed_verdict, kLate, 200, 20s},
     {"long_path", 5000, run_long_path},
     {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
