@@ -48,6 +48,9 @@ with restarts its machine gives way. So they tell each other their further addre
 - A refusal at a further address proves no death, since that address may be another machine's.
 - TCP resends nothing through a card that is down, so silence counts as well as resends. Idle connections are probed every second, where it was two.
 
-Two things went wrong. When the card died just as the job ended, a launcher left with its farewell still behind it, and the others waited 60 s.
+At first a restart took whatever joined the nodes at that moment. A fast switch that boots for 10 s would then leave the job on the management network
+to its end. To wait without a limit would stop a job that could run. The launchers now wait half of `--startup-timeout`, since a job without a checkpoint ends after the whole.
+
+Two things went wrong in tests. When the card died just as the job ended, a launcher left with its farewell still behind it, and the others waited 60 s.
 It now takes the detour first. And the quicker probes let a firewall reset both of a pair's connections. The guest then called a stopped launcher 0 twice,
 by address and by name, which filled its listen queue in `network.StoppedLauncher`. The call by name now waits 3 s.

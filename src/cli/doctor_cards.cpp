@@ -57,6 +57,7 @@ Finding check_hashing(const std::string& device, bool is_v6) {
   hashing.cmd = ETHTOOL_GRXFH;
   hashing.flow_type = is_v6 ? UDP_V6_FLOW : UDP_V4_FLOW;
   if (!ask_driver(device, &hashing)) return {"UDP hashing", device + " does not tell"};
+  if (hashing.data == 0) return {"UDP hashing", device + " does no hashing of its own"};
   if ((hashing.data & kBothPorts) == kBothPorts)
     return {"UDP hashing", device + " picks a receive queue by addresses and ports"};
   return {"UDP hashing", device + " ignores ports, so one queue takes all from a peer",

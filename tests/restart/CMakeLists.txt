@@ -169,7 +169,7 @@ add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart Smal
                   Pairs ClosedPorts OutagesBehindClosedPorts LateFirewalls FixedPorts
                   TrialsAcrossPairs PartedLaunchers DeadNetworks)
 add_restart_tests(machines Interrupts)
-add_restart_tests(cards OneDead AllDead Ipv6)
+add_restart_tests(cards OneDead AllDead FastestDead Ipv6)
 add_test(NAME restart.model_of_votes
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/model_of_votes.py)
 set_tests_properties(restart.model_of_votes PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)

@@ -49,8 +49,9 @@ void check_host(const TcpEndpoint& endpoint) {
     throw Error(Code::invalid_argument,
                 fmt::format("{} is link-local; give the machines other IPv6 addresses", host));
   }
-  const bool fits = name.starts_with('[') ? address && name.starts_with("[" + host + "]:")
-                                          : !host.empty() && std::ranges::count(name, ':') == 1;
+  const bool fits = name.starts_with('[')
+                        ? address && name.substr(0, name.rfind(':')) == "[" + host + "]"
+                        : !host.empty() && std::ranges::count(name, ':') == 1;
   if (fits) return;
   throw Error(
       Code::invalid_argument,

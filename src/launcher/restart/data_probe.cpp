@@ -41,8 +41,10 @@ void send_to(const Fd& socket, const Datagram& datagram, std::size_t bytes,
 
 }  // namespace
 
-DataProbe::DataProbe(std::uint64_t incarnation, std::string interface, const Meeting& meeting)
-    : interface_(std::move(interface)), detours_(meeting.detours) {
+DataProbe::DataProbe(std::uint64_t incarnation, const Settings& settings, const Meeting& meeting)
+    : interface_(settings.interface),
+      wait_for_fastest_(settings.startup_timeout / 2),
+      detours_(meeting.detours) {
   IpAddress ip = any_address();
   if (interface_.empty() && meeting.endpoint.is_local())
     ip =
@@ -126,8 +128,12 @@ void DataProbe::receive(Time now) {
       if (!peers_.contains(datagram.answerer)) continue;
       Peer& peer = peers_.at(datagram.answerer);
       if (bytes > kLeastSize) peer.megabits = std::max(peer.megabits, datagram.megabits);
-      const bool is_full =
-          bytes > kLeastSize && (datagram.megabits == 0 || datagram.megabits == peer.megabits);
+      const bool is_fastest = datagram.megabits == 0 || datagram.megabits >= peer.megabits;
+      const bool is_full = bytes > kLeastSize && is_fastest;
+      if (is_fastest) peer.slower_counts_at = kNever;
+      if (!is_fastest && peer.is_unreachable())
+        peer.slower_counts_at = std::min(peer.slower_counts_at, now + wait_for_fastest_);
+      if (!is_fastest && now < peer.slower_counts_at) continue;
       // What a dead link has lost says nothing of the sizes that it takes.
       if (is_full || peer.unanswered > kTries) peer.unanswered_in_full = 0;
       peer.has_answered = true;

@@ -8,6 +8,7 @@
 #include "base/time.hpp"
 #include "launcher/rendezvous/endpoint.hpp"
 #include "launcher/restart/status.hpp"
+#include "settings/settings.hpp"
 
 namespace landfall {
 
@@ -18,11 +19,11 @@ namespace landfall {
 /// engines' ports alone. Each question goes out in two sizes, since a path may drop the larger.
 ///
 /// It goes to each of the launcher's addresses, and one answer is enough. But without --interface,
-/// a launcher that no longer answers on the fastest cards is doubtful, as it would slow the job.
+/// a launcher that has lost its fastest cards is unreachable for half of --startup-timeout, and
+/// then doubtful. A switch's reboot would otherwise leave the job on a slow network for good.
 class DataProbe {
  public:
-  /// `interface` is the setting, and may be empty.
-  DataProbe(std::uint64_t incarnation, std::string interface, const Meeting& meeting);
+  DataProbe(std::uint64_t incarnation, const Settings& settings, const Meeting& meeting);
 
   /// Unless `is_needed`, it asks only those that have yet to answer once.
   void advance(const std::vector<ProbeTarget>& targets, bool is_needed, Time now);
@@ -44,6 +45,7 @@ class DataProbe {
     int unanswered = 0;  ///< Questions, not time, so that this launcher's own pause counts nothing.
     int unanswered_in_full = 0;
     int megabits = 0;  ///< Of the fastest card on which it has ever answered.
+    Time slower_counts_at = kNever;
     Time next_question;
 
     bool is_believed() const { return has_answered || target.kind == ProbeTarget::Kind::proven; }
@@ -56,6 +58,7 @@ class DataProbe {
   void ask(const ProbeTarget& target) const;
 
   std::string interface_;
+  Duration wait_for_fastest_;
   Detours detours_;
   Fd socket_;
   ProbeTarget own_;

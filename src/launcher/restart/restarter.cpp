@@ -116,7 +116,7 @@ class Restarter {
         .timeout = settings.startup_timeout,
         .silence = settings.silence};
     mesh_.emplace(party, agreement_.status().incarnation, *meeting, loop);
-    probe_.emplace(agreement_.status().incarnation, settings.interface, *meeting);
+    probe_.emplace(agreement_.status().incarnation, settings, *meeting);
   }
 
   int run() {
