@@ -58,7 +58,7 @@ bool AttemptAgreement::may_yet_follow_quitter() const {
 }
 
 void AttemptAgreement::wait_as_idle() {
-  if (self_.is_leaving) return end(LauncherPhase::left, "");
+  if (self_.is_leaving) return wait_to_leave();
   if (const Badge* later = overtaker())
     return end(LauncherPhase::left, describe_outsider(*later, run_id_));
   catch_up();
@@ -76,14 +76,14 @@ void AttemptAgreement::wait_as_idle() {
   bool others_are_ending = false;
   for (const Peer* each : roster_.present()) {
     const Status& status = each->status;
-    if (status.phase == LauncherPhase::idle) idle.push_back(&status);
+    if (status.phase == LauncherPhase::idle && !status.is_leaving) idle.push_back(&status);
     others_are_busy |= status.phase != LauncherPhase::idle;
     job_runs |= status.phase == LauncherPhase::running || status.phase == LauncherPhase::done;
     others_are_ending |= status.phase == LauncherPhase::ending;
   }
   std::ranges::sort(
       idle, {}, [](const Status* each) { return std::pair(each->launcher, ~each->incarnation); });
-  if (job_runs || others_are_ending) hold_wait();
+  if (job_runs || others_are_ending || hears_a_leaver()) hold_wait();
   if (self_.interrupted || job_has_failed_) {
     // A spare has nothing to say about how the last attempt ends.
     if (!self_.cause.empty() || !others_are_busy) {
@@ -191,8 +191,9 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
   if (is_first && !unmet_spares().empty()) {
     prospect = {std::nullopt, name_all("spare launcher", unmet_spares()) + " did not join"};
   }
-  // The missing pieces may be with those that wait for another plan.
-  if (prospect.is_loss() && others_are_busy) prospect = {std::nullopt, kDisagreement};
+  // The missing pieces may be with those that wait for another plan, or on their way to an heir.
+  if (prospect.is_loss() && (others_are_busy || hears_a_leaver()))
+    prospect = {std::nullopt, kDisagreement};
   set_advice(others_are_busy ? "" : prospect.advice, prospect.is_outage);
   if (outage_since_) {
     // All who are needed live, and to give up would drop their checkpoint.
@@ -270,14 +271,21 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   if (is_left_over())
     return give_up({"the others may have finished the job without this one", true});
   // Once another has given up, the obstacle would name that launcher and hide the cause.
+  const Status* earlier = nullptr;
+  for (const auto& [id, each] : roster_.all()) {
+    if (each.status.has_given_up() && each.heard_at > waiting_since_) earlier = &each.status;
+  }
   if (last_prospect_.obstacle.empty() || (last_prospect_.is_loss() && !prospect.is_loss()) ||
-      std::ranges::none_of(roster_.all(), [&](const auto& each) {
-        return each.second.status.has_given_up() && each.second.heard_at > waiting_since_;
-      })) {
+      earlier == nullptr) {
     last_prospect_ = prospect;
   }
   self_.outlook.last_words = explain(last_prospect_);
-  if (awake_ - waiting_since_ >= rules_.patience) return give_up(self_.outlook.last_words);
+  if (awake_ - waiting_since_ >= rules_.patience) {
+    // A follower whose guide has just given up has yet to find the other holders.
+    if (self_.role == Role::stand_in && earlier != nullptr && last_prospect_.is_loss())
+      return leave_with({earlier->cause, earlier->is_in_doubt});
+    return give_up(self_.outlook.last_words);
+  }
   if (lost_since_ && !rules_.has_disk && is_certain(prospect)) give_up(explain(prospect));
 }
 
@@ -397,8 +405,8 @@ void AttemptAgreement::await_members() {
                    roster_[plan_.members.front().id()].status.history.tag == plan_.tag;
   // A follower that gets node 0 must first connect with the other followers.
   const Duration to_connect = (launchers() - roster_.succession().standing()) * kHandshakeShare;
-  bool is_refused =
-      awake_ - phase_since_ >= rules_.silence + kCallingAgain + to_connect || self_.interrupted;
+  bool is_refused = awake_ - phase_since_ >= rules_.silence + kCallingAgain + to_connect ||
+                    self_.interrupted || self_.is_leaving;
   const auto await = [&](const Member& each) {
     const Peer& peer = roster_[each.id()];
     is_agreed = false;
@@ -415,7 +423,7 @@ void AttemptAgreement::await_members() {
   for (const Member& lender : plan_.lenders) {
     if (roster_.expects(lender.id()) && roster_[lender.id()].status.tag != plan_.tag) await(lender);
   }
-  if (is_agreed) {
+  if (is_agreed && !self_.is_leaving) {
     record_start(plan_);
     self_.cause.clear();
     enter(LauncherPhase::running);

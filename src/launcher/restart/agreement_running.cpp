@@ -60,6 +60,8 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
     excuse_attempt();
   }
   self_.holdings = std::move(reaping.holdings);
+  std::erase_if(self_.inherited_histories,
+                [&](const History& each) { return each.ballot < history.stored.origin().ballot; });
   enter(history.has_succeeded || history.ranks_have_left ? LauncherPhase::done
                                                          : LauncherPhase::idle);
   note_fate(self_);

@@ -78,6 +78,9 @@ void AttemptAgreement::receive(Status status) {
   if (news.run == self_.run) {
     if (news.run != 0) join_run(news.run, news.roll);
     self_.input = std::max(self_.input, news.input);
+    if (const LauncherId& heir = news.will.heir;
+        heir.incarnation != 0 && !roster_[heir].has_exited())
+      holders_[heir.incarnation] = self_.newest_ballot;
     self_.newest_ballot = std::max(self_.newest_ballot, news.history.ballot);
     if (self_.role != Role::coordinator)
       self_.newest_ballot = std::max(self_.newest_ballot, news.newest_ballot);
@@ -109,11 +112,6 @@ void AttemptAgreement::note_interrupt(const std::string& cause) {
   if (is_spare && !has_ranks) return end(LauncherPhase::left, "");
   self_.interrupted = has_news_ = true;
   if (!has_ranks) end(LauncherPhase::failed, cause);
-}
-
-void AttemptAgreement::note_shutdown() {
-  self_.is_leaving = has_news_ = true;
-  if (self_.phase == LauncherPhase::accepted) end(LauncherPhase::left, "");
 }
 
 void AttemptAgreement::note_input(const InputDigest& input) {
@@ -174,6 +172,9 @@ void AttemptAgreement::step() {
     first_nodes.push_back(last_members_.front().id());
   roster_.advance(awake_, std::move(first_nodes));
   if (awaits_silence_limit()) hold_wait();
+  if (is_final(self_.phase)) return;
+  offer_heirs();
+  if (self_.is_leaving && !self_.will.is_settled) choose_heir();
 
   if (self_.phase == LauncherPhase::idle) return wait_as_idle();
   if (self_.phase == LauncherPhase::accepted) return await_members();

@@ -13,6 +13,9 @@
 
 namespace landfall {
 
+/// A shutdown signals all processes of a machine, or all machines, within this time.
+inline constexpr Duration kShutdownSpread = std::chrono::seconds(1);
+
 struct AttemptRules {
   int places = 1;
   int spares = 0;
@@ -40,6 +43,8 @@ struct Reaping {
   bool saw_silence = false;  ///< Their error was that some node went unheard.
 };
 
+enum class HeirAnswer { has_more, has_all, refuses };
+
 /// Who a launcher is, as it starts.
 struct Credentials {
   int launcher = 0;
@@ -62,8 +67,8 @@ struct Credentials {
 /// The owner passes on what has happened, calls advance(), acts on status().phase, records
 /// status().vote, and then sends take_announcement() to every launcher that it can reach.
 ///
-/// The agreement_*.cpp files hold the methods for runs, for planning, for a running attempt, and
-/// for followers.
+/// The agreement_*.cpp files hold the methods for runs, for planning, for a running attempt, for
+/// followers, and for launchers that leave.
 class AttemptAgreement {
  public:
   AttemptAgreement(const AttemptRules& rules, const Credentials& credentials, RunId run_id,
@@ -81,8 +86,6 @@ class AttemptAgreement {
   void note_lost_name() { self_.has_lost_name = true; }
   /// The whole job is to end.
   void note_interrupt(const std::string& cause);
-  /// This machine is going away. The launcher leaves once its ranks are gone, and the others go on.
-  void note_shutdown();
   /// About the probe_targets() since the last receive().
   void note_data_network(ProbeResults results);
 
@@ -92,6 +95,16 @@ class AttemptAgreement {
   void note_failure(const std::string& cause);
   /// Its processes are all gone.
   void note_reaped(Reaping reaping);
+
+  /// This machine is going away. The launcher leaves once its ranks are gone and an heir has its
+  /// pieces, and the others go on.
+  void note_shutdown();
+  /// The launcher that is to get this one's pieces now.
+  std::optional<LauncherId> heir() const;
+  void note_answer(HeirAnswer answer);
+  bool may_inherit_from(const LauncherId& id) const;
+  /// All pieces of that launcher have come, and are among these.
+  void note_inheritance(const LauncherId& from, std::vector<Holding> holdings);
 
   void advance(Time now);
   Time deadline() const;
@@ -206,6 +219,13 @@ class AttemptAgreement {
   bool is_introduced_by(const Status& node_0) const;
   bool survey(const std::optional<AttemptPlan>& plan, const Launchers& idle);
 
+  Launchers list_stayers() const;
+  bool hears_a_leaver() const;
+  void offer_heirs();
+  void choose_heir();
+  bool runs_without_this_one() const;
+  void wait_to_leave();
+
   Duration heartbeat_period() const;
 
   AttemptRules rules_;
@@ -242,6 +262,9 @@ class AttemptAgreement {
   std::optional<Duration> held_at_;
   std::optional<Duration> other_run_at_;
   Duration offered_at_{};
+  Duration heir_wanted_at_{};  ///< When it last heard of any launcher with pieces to hand on.
+  Duration heir_seen_at_{};    ///< When an heir was last chosen, given up, or heard to take more.
+  Duration handed_at_{};       ///< Only the last of these.
   std::optional<Duration> plannable_since_;
   std::optional<Duration> lost_since_;
   Duration advised_since_{};

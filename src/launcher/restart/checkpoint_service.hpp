@@ -33,6 +33,7 @@ class CheckpointService {
   /// Once the attempt's processes are gone. Frees all of their memory but the checkpoints.
   void end_attempt();
   /// Memory is freed on other threads, since it can take longer than a launcher may be silent.
+  void discard(std::vector<Deposit> deposits);
   bool is_freeing();
 
   /// Frees the memory of a finished Job but its checkpoint, once no other process uses it.
@@ -48,7 +49,9 @@ class CheckpointService {
   /// Why a rank here could not checkpoint or restore, unless a Job has joined or checkpointed
   /// since.
   const std::string& refusal() const { return refusal_; }
-  const Ledger& ledger() const { return ledger_; }
+  Ledger& ledger() { return ledger_; }
+  /// Whether a restore or a checkpoint has been confirmed in the last attempt here.
+  bool has_confirmed() const { return ownership_.has_confirmed(); }
   /// What the checkpoints that were stored here may depend on.
   const InputDigest& stored_input() const { return stored_input_; }
 
@@ -62,7 +65,6 @@ class CheckpointService {
   Ownership::Verdict judge_fetch(int rank, const Fields& request);
   void refuse(int rank, const std::string& refusal, const Fd& socket);
   void answer_fetch(int rank, const Fields& request, const Fd& socket);
-  void discard(std::vector<Deposit> deposits);
 
   Ledger ledger_;
   StandardInput& input_;

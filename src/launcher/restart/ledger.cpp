@@ -29,7 +29,7 @@ void Ledger::begin_attempt(int place, const Checkpoint& base) {
 }
 
 void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
-  Entry& entry = entries_[checkpoint.id];
+  Entry& entry = entries_[{checkpoint.id, true}];
   entry.origin = checkpoint.origin();
   entry.place = place_;
   entry.by_rank[rank] = std::move(deposit);
@@ -37,16 +37,39 @@ void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
 }
 
 std::vector<Deposit> Ledger::confirm(const CheckpointId& id) {
-  return remove_if([&](const CheckpointId& other, const Entry&) { return other < id; });
+  return remove_if([&](const Key& key, const Entry&) { return key.first < id; });
 }
 
 std::vector<Deposit> Ledger::end_attempt() {
-  return remove_if([&](const CheckpointId&, const Entry& entry) { return !is_whole(entry); });
+  return remove_if(
+      [&](const Key& key, const Entry& entry) { return key.second && !is_whole(entry); });
+}
+
+std::vector<Bequest> Ledger::bequeath() const {
+  std::vector<Bequest> bequests;
+  for (const Holding& holding : holdings()) {
+    std::set<std::int64_t> ranks;
+    for (const auto& [maker, deposit] : deposits_of(holding.origin)) {
+      for (const HeldPiece& held : deposit) {
+        if (ranks.insert(held.piece.rank).second)
+          bequests.push_back({{holding.origin, holding.own_place, maker}, held});
+      }
+    }
+  }
+  return bequests;
+}
+
+void Ledger::inherit(const std::vector<Bequest>& bequests) {
+  for (const auto& [label, held] : bequests) {
+    const Entry empty{label.origin, label.place, {}};
+    Entry& entry = entries_.try_emplace({label.origin, false}, empty).first->second;
+    entry.by_rank[label.maker].push_back(held);
+  }
 }
 
 std::vector<Holding> Ledger::holdings() const {
   std::map<CheckpointId, int> own_places;
-  for (const auto& [id, entry] : entries_) own_places[entry.origin] = entry.place;
+  for (const auto& [key, entry] : entries_) own_places[entry.origin] = entry.place;
   std::vector<Holding> holdings;
   for (const auto& [origin, own_place] : own_places) {
     std::map<int, std::set<std::int64_t>> ranks_by_place;
@@ -66,7 +89,7 @@ std::vector<Holding> Ledger::holdings() const {
 
 std::map<int, Deposit> Ledger::deposits_of(const CheckpointId& origin) const {
   std::map<int, Deposit> all;
-  for (const auto& [id, entry] : entries_) {
+  for (const auto& [key, entry] : entries_) {
     if (entry.origin != origin) continue;
     for (const auto& [rank, deposit] : entry.by_rank)
       all[rank].insert(all[rank].begin(), deposit.begin(), deposit.end());

@@ -12,6 +12,18 @@ namespace landfall {
 /// What one rank stored for one checkpoint: its own piece, and those that it keeps for others.
 using Deposit = std::vector<HeldPiece>;
 
+/// A piece, with what another launcher must know to hold it.
+struct Bequest {
+  struct Label {
+    CheckpointId origin;
+    int place = 0;  ///< As Holding::own_place.
+    int maker = 0;  ///< The rank that stored it.
+  };
+
+  Label label;
+  HeldPiece held;
+};
+
 /// The checkpoints that one launcher holds.
 class Ledger {
  public:
@@ -24,6 +36,9 @@ class Ledger {
   std::vector<Deposit> confirm(const CheckpointId& id);
   /// Gives up what only some of the ranks stored, and returns it.
   std::vector<Deposit> end_attempt();
+  /// One copy of each piece.
+  std::vector<Bequest> bequeath() const;
+  void inherit(const std::vector<Bequest>& bequests);
 
   /// The newest checkpoint that all of the current attempt's ranks stored, or else its base.
   const Checkpoint& stored() const { return stored_; }
@@ -33,6 +48,8 @@ class Ledger {
   std::map<int, Deposit> deposits_of(const CheckpointId& origin) const;
 
  private:
+  /// With whether the ranks here stored it. What is inherited goes by its origin.
+  using Key = std::pair<CheckpointId, bool>;
   struct Entry {
     CheckpointId origin;
     int place = 0;
@@ -47,7 +64,7 @@ class Ledger {
   int places_;
   int place_ = 0;
   Checkpoint stored_;
-  std::map<CheckpointId, Entry> entries_;
+  std::map<Key, Entry> entries_;
 };
 
 }  // namespace landfall

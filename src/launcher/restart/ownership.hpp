@@ -38,6 +38,7 @@ class Ownership {
   void note_leave(std::uint64_t job, Checkpoint& last);
   /// This attempt has confirmed a checkpoint, so the earlier attempt's is gone.
   void note_confirmation() { base_is_replaced_ = true; }
+  bool has_confirmed() const { return base_is_replaced_; }
 
   /// Before a Job's first checkpoint. Gives a refusal if another Job has the name.
   std::optional<std::string> claim(std::uint64_t job, const std::string& name, Checkpoint& last);

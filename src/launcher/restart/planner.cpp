@@ -18,9 +18,17 @@ namespace {
 /// One fault is most often the program's, and moving a node costs a transfer of its checkpoint.
 constexpr int kFaultsOfABadMachine = 2;
 
+std::vector<const History*> list_histories(const Launchers& idle) {
+  std::vector<const History*> histories;
+  for (const Status* each : idle) {
+    histories.push_back(&each->history);
+    for (const History& inherited : each->inherited_histories) histories.push_back(&inherited);
+  }
+  return histories;
+}
+
 const History& latest_history(const Launchers& idle) {
-  return std::ranges::max(idle, {}, [](const Status* each) { return each->history.ballot; })
-      ->history;
+  return *std::ranges::max(list_histories(idle), {}, &History::ballot);
 }
 
 /// A confirmed checkpoint was stored by every member of its attempt. So the oldest that any of them
@@ -29,14 +37,13 @@ Checkpoint choose_base(const Launchers& idle) {
   Checkpoint base = latest_history(idle).stored;
   // If that is an earlier attempt's, a member of that one may know that it was never confirmed.
   for (std::uint32_t ballot = latest_history(idle).ballot;; ballot = base.id.ballot) {
-    for (const Status* each : idle) {
-      const History& history = each->history;
-      if (history.ballot == ballot && history.stored.id < base.id) base = history.stored;
+    for (const History* each : list_histories(idle)) {
+      if (each->ballot == ballot && each->stored.id < base.id) base = each->stored;
     }
     if (base.id.ballot >= ballot || !base.exists()) break;
   }
-  for (const Status* each : idle) {
-    if (each->history.stored.id == base.id) base.sequel.merge(each->history.stored.sequel);
+  for (const History* each : list_histories(idle)) {
+    if (each->stored.id == base.id) base.sequel.merge(each->stored.sequel);
   }
   return base;
 }
@@ -328,6 +335,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
 
   AttemptPlan plan;
   plan.run = poll.run();
+  plan.ballot = latest.ballot + 1;
   for (const Status* each : idle) {
     const std::uint32_t inherited = each->vote.run == plan.run ? each->vote.accepted : 0;
     plan.ballot = std::max({plan.ballot, each->ballot + 1, inherited + 1});

@@ -14,6 +14,7 @@
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
 #include "launcher/restart/data_probe.hpp"
+#include "launcher/restart/handover.hpp"
 #include "launcher/restart/standard_input.hpp"
 #include "launcher/restart/vote_record.hpp"
 #include "launcher/supervisor.hpp"
@@ -27,8 +28,6 @@ using namespace std::chrono_literals;
 constexpr const char* kStatusMessage = "status";
 /// While other threads free memory, check the input or print.
 constexpr Duration kWorkPoll = 2ms;
-/// A machine that shuts down signals all its processes within this time, in any order.
-constexpr Duration kShutdownSpread = 1s;
 constexpr Duration kTimeToCallAgain = 5s;
 /// A pass looks at every peer, so one for each message would cost the square of their number.
 constexpr Duration kPauseForEachPeer = 80us;
@@ -117,6 +116,7 @@ class Restarter {
         .silence = settings.silence};
     mesh_.emplace(party, agreement_.status().incarnation, *meeting, loop);
     probe_.emplace(agreement_.status().incarnation, settings, *meeting);
+    handover_.emplace(*mesh_, agreement_, checkpoints_);
   }
 
   int run() {
@@ -202,6 +202,7 @@ class Restarter {
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_)
       announce(mesh_->listeners(), std::exchange(announced_roll_, status->roll) != status->roll);
+    if (handover_) handover_->advance();
     if (mesh_) mesh_->connect(agreement_.wanted(), now);
     if (!attempt_ && (phase() == LauncherPhase::running || phase() == LauncherPhase::ending))
       begin_attempt(now);
@@ -282,6 +283,8 @@ class Restarter {
         // Other members may have started a moment sooner.
         if (attempt_) attempt_->line.deliver(sender, fields, now);
         if (phase() == LauncherPhase::accepted) early_.emplace_back(sender, fields);
+      } else {
+        handover_->deliver(sender, fields);
       }
     }
     for (const LauncherId& id : news.dead) agreement_.note_dead(id);
@@ -295,6 +298,7 @@ class Restarter {
     announce(news.reached, true);
     for (const LauncherId& id : news.reached) {
       if (attempt_) attempt_->line.repeat_for(id);
+      handover_->repeat_for(id);
     }
   }
 
@@ -378,8 +382,12 @@ class Restarter {
     const Status& status = agreement_.status();
     if (status.phase == LauncherPhase::succeeded) return 0;
     if (status.cause.empty()) {
-      log_line("this launcher leaves after {}; the others go on if they can",
-               signal_name(interrupt_));
+      const LauncherId& heir = status.will.heir;
+      log_line("this launcher leaves after {}; the others go on if they can{}",
+               signal_name(interrupt_),
+               heir.incarnation == 0 || status.holdings.empty()
+                   ? ""
+                   : fmt::format(", and launcher {} has taken over its checkpoint", heir.launcher));
     } else if (status.is_in_doubt) {
       log_line("the job's outcome is unknown here: {}", status.cause);
     } else if (const auto trouble = mesh_ ? mesh_->trouble_meeting() : "";
@@ -402,7 +410,9 @@ class Restarter {
   StandardInput input_;
   CheckpointService checkpoints_;
   std::optional<Mesh> mesh_;
-  std::optional<DataProbe> probe_;  ///< Whenever there is a mesh.
+  // These two exist whenever the mesh does.
+  std::optional<DataProbe> probe_;
+  std::optional<Handover> handover_;
   std::optional<Attempt> attempt_;
   std::vector<std::pair<LauncherId, Fields>> early_;
   StatusReader reader_{rules_.places, launchers()};

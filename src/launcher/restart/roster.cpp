@@ -124,6 +124,7 @@ void Roster::choose_calls(Duration now) {
   for (int turn = 0; turn < standing; ++turn) wanted_.urgent.insert(succession_.launcher_at(turn));
   for (const LauncherId& each : first_nodes_) wanted_.urgent.insert(each.launcher);
   for (const Status* guide : guides_) wanted_.urgent.insert(guide->launcher);
+  if (own.will.heir.incarnation != 0) wanted_.urgent.insert(own.will.heir.launcher);
   if (own.role != Role::stand_in) {
     searches_since_ = now;
     return;

@@ -218,6 +218,16 @@ struct Outlook {
   std::uint64_t survey = 0;          ///< Names those that a plan is waiting for.
 };
 
+/// How a launcher whose machine is going away finds one that takes its pieces.
+struct Will {
+  LauncherId heir;           ///< Without an incarnation while it has none.
+  Incarnations passed_over;  ///< They have refused, or have not answered.
+  bool is_settled = false;   ///< The heir has all pieces, or none is sought any more.
+  // What a launcher that is no follower concludes for all.
+  std::map<std::uint64_t, LauncherId> offers;  ///< Heirs for those that leave and have none.
+  bool all_leave = false;
+};
+
 /// A launcher's whole state, so that each one replaces the last and any may be lost.
 struct Status {
   int launcher = 0;
@@ -241,7 +251,11 @@ struct Status {
   Vote vote;
   std::shared_ptr<const Roll> roll = std::make_shared<Roll>();  ///< The newest it has heard of.
   bool vouches = false;  ///< The operator has said that every replaced launcher is dead.
+  Will will;
   History history;
+  /// Those of launchers whose pieces it has taken. Their ranks may be the only ones that did not
+  /// store the newest checkpoint.
+  std::vector<History> inherited_histories;
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;
   Incarnations heard;  ///< Sorted, and with its own.

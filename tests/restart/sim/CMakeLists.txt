@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 
-add_library(restart_simulator OBJECT faults.cpp judge.cpp main.cpp program.cpp world.cpp)
+add_library(restart_simulator OBJECT faults.cpp judge.cpp main.cpp program.cpp shutdowns.cpp
+                                     world.cpp)
 target_link_libraries(restart_simulator PUBLIC landfall_attempts CLI11::CLI11)
 
 add_executable(simulate-restarts)
@@ -18,8 +19,16 @@ add_test(NAME restart.simulator.followers.data
          COMMAND simulate-restarts --followers --theme data --count $<IF:$<CONFIG:Sanitize>,10,200>)
 add_test(NAME restart.simulator.coordinators
          COMMAND simulate-restarts --theme coordinators --count $<IF:$<CONFIG:Sanitize>,10,300>)
+add_test(NAME restart.simulator.shutdowns
+         COMMAND simulate-restarts --shutdowns --count $<IF:$<CONFIG:Sanitize>,50,1000>)
+add_test(NAME restart.simulator.shutdowns.followers
+         COMMAND simulate-restarts --shutdowns --followers --count $<IF:$<CONFIG:Sanitize>,30,500>)
+add_test(NAME restart.simulator.shutdowns.twins
+         COMMAND simulate-restarts --shutdowns --theme twins --count $<IF:$<CONFIG:Sanitize>,30,500>)
 set_tests_properties(restart.simulator restart.simulator.twins restart.simulator.data
                      restart.simulator.followers restart.simulator.followers.twins
+                     restart.simulator.shutdowns restart.simulator.shutdowns.followers
+                     restart.simulator.shutdowns.twins
                      restart.simulator.followers.data restart.simulator.coordinators PROPERTIES
                      LABELS "sim;no-tsan" TIMEOUT 300)
 
@@ -92,7 +101,7 @@ plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
 plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" agreement_runs.cpp
                   "self_.heard_of_run = peer.run" "self_.heard_of_run = 0")
 plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
-                  "history.stored.id < base.id" "history.stored.id > base.id")
+                  "each->stored.id < base.id" "each->stored.id > base.id")
 plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp
                   "if (!base.exists()) return {}" "if (true) return {}")
 plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)|runs" agreement_runs.cpp
@@ -116,6 +125,14 @@ plant_in_launcher(reason_is_repeated message agreement_planning.cpp
                   "self_.cause.substr(0, self_.cause.find(limit))" "self_.cause")
 plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" agreement_planning.cpp
                   "is_first && !unmet_spares().empty()" "false")
+
+# These show only where launchers are told to end.
+plant_in_launcher(pieces_are_not_handed_on "P8: a job that could" agreement_leaving.cpp
+                  "is_needless || is_hopeless" "true" --shutdowns)
+plant_in_launcher(heirs_forget_what_was_stored "P8: a job that could" planner.cpp
+                  "histories.push_back(&inherited)" "continue" --shutdowns)
+plant_in_launcher(handing_on_is_not_awaited "P8: a job that could" agreement_planning.cpp
+                  "(others_are_busy || hears_a_leaver())" "others_are_busy" --shutdowns)
 
 # These show only where some launchers are followers.
 plant_in_launcher(followers_decide_success outcome agreement_running.cpp

@@ -19,9 +19,10 @@ std::string draw_layout(Dice& dice, int least_nodes) {
 
 }  // namespace
 
-World::World(Theme theme, bool has_followers, std::uint64_t seed, bool traces)
+World::World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t seed, bool traces)
     : theme_(theme),
       has_followers_(has_followers || theme == Theme::coordinators),
+      has_shutdowns_(has_shutdowns),
       dice_(seed),
       outage_dice_(~seed),
       vote_dice_(landfall::hash_of(seed)),
@@ -40,7 +41,7 @@ World::World(Theme theme, bool has_followers, std::uint64_t seed, bool traces)
       count_(rules_.places + rules_.spares + (theme == Theme::twins ? kTwins : 0)),
       machines_(count_),
       links_(count_ * count_),
-      judges_(dice_.chance(0.3) && theme == Theme::general ? 2 : 1,
+      judges_(dice_.chance(0.3) && theme == Theme::general && !has_shutdowns ? 2 : 1,
               Judge(rules_.places, rules_.max_restarts)),
       faults_left_(1 + dice_.below(10)),
       mean_gap_(dice_.chance(0.5) ? 600ms : 4s),
@@ -155,7 +156,7 @@ void World::deliver(int index, int from, const Message& message) {
   agreement.receive(*status);
   if (occupant.incarnation != 0 && occupant != message.sender) agreement.note_displaced(occupant);
   occupant = message.sender;
-  if (!is_final(status->phase) && status->phase != LauncherPhase::done &&
+  if (!is_final(status->phase) && status->phase != LauncherPhase::done && !status->is_leaving &&
       veterans_.contains(status->incarnation) && runs_[status->incarnation] == machine.run) {
     informed_.insert(agreement.status().incarnation);
   }
@@ -239,6 +240,7 @@ void World::run_machine(int index) {
   if (agreement.status().is_well())
     well_at_[agreement.status().tag][agreement.status().incarnation] = now_;
   if (launcher.program != nullptr) run_ranks(machine);
+  hand_on(index);
   if (!std::exchange(machine.has_input, false) && now_ < agreement.deadline()) return;
   const std::uint64_t tag = agreement.status().tag;
   agreement.advance(now_);
@@ -302,6 +304,8 @@ void World::act_on_phase(int index, LauncherPhase before) {
     throw Violation("runs: a launcher took another run's failure for its own");
   }
   if (launcher.agreement.is_over()) {
+    if (status.is_leaving && (must_succeed_ || dice_.chance(0.8)))
+      machine.boots_at = now_ + dice_.up_to(10s);
     lose_memory(index, true);
     if (machine.run + 1 < std::ssize(judges_)) {
       ++machine.run;
@@ -459,12 +463,15 @@ void World::lose_memory(int index, bool is_noticed) {
   if (launcher.program != nullptr)
     launcher.program->kill(launcher.agreement.status().history.place);
   if (is_noticed) send(index, nullptr);
+  // Most of the votes may leave at once, and the job needs them back.
+  const bool keeps_vote = has_shutdowns_ && must_succeed_ && launcher.agreement.status().is_leaving;
   machines_[index].launcher.reset();
   machines_[index].paused_until = {};
-  if (!is_noticed || vote_dice_.chance(0.2)) machines_[index].record = {};
+  if (!is_noticed || (vote_dice_.chance(0.2) && !keeps_vote)) machines_[index].record = {};
   // Only two nodes without a spare may need the operator's word for a single loss.
-  machines_[index].vouches = must_succeed_ ? count_ == 2 && machines_[index].record.run == 0
-                                           : theme_ == Theme::general && vote_dice_.chance(0.5);
+  if (!keeps_vote)
+    machines_[index].vouches = must_succeed_ ? count_ == 2 && machines_[index].record.run == 0
+                                             : theme_ == Theme::general && vote_dice_.chance(0.5);
   for (int from = 0; from < count_; ++from) link(from, index).queue.clear();
 }
 

@@ -46,6 +46,7 @@ struct Launcher {
   Time works_until = kNever;  ///< After the ranks have left.
   Time booted_at{};
   bool was_caught_up = false;
+  landfall::LauncherId heir{};  ///< It has taken the pieces, though its answer may be lost.
   std::map<std::pair<int, int>, landfall::LauncherId> occupants{};  ///< By machine and node rank.
 };
 
@@ -85,8 +86,8 @@ enum class Theme {
 class World {
  public:
   /// With followers the job is larger, and has one to three standing coordinators. Without, every
-  /// launcher is one.
-  World(Theme theme, bool has_followers, std::uint64_t seed, bool traces);
+  /// launcher is one. With shutdowns, half of the faults tell some launchers to end.
+  World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t seed, bool traces);
   Result run();
 
  private:
@@ -139,12 +140,18 @@ class World {
   void strike_data_network();
   void strike_coordinators();
   void strike();
-  /// The launcher gets SIGTERM, reaps its ranks at once, and has its last word.
+  /// The launcher gets SIGTERM, reaps its ranks at once, and is killed after its next word.
   void announce_shutdown(int index);
   void cut(Time until, const std::function<bool(int, int)>& is_hit);
 
+  // In shutdowns.cpp.
+  bool has_leavers() const;
+  void strike_with_shutdowns();
+  void hand_on(int index);
+
   Theme theme_;
   bool has_followers_;
+  bool has_shutdowns_;
   Dice dice_;
   Dice outage_dice_;  ///< Its own, so that other schedules stay as they are.
   Dice vote_dice_;

@@ -1,0 +1,157 @@
+// A launcher whose machine is going away: who takes its pieces, and when it may exit.
+
+#include <algorithm>
+#include <utility>
+
+#include "launcher/restart/attempt_agreement.hpp"
+
+namespace landfall {
+
+void AttemptAgreement::note_shutdown() {
+  if (!std::exchange(self_.is_leaving, true)) heir_seen_at_ = handed_at_ = heir_wanted_at_ = awake_;
+  has_news_ = true;
+}
+
+Launchers AttemptAgreement::list_stayers() const {
+  Launchers stayers;
+  for (const Peer* each : roster_.present()) {
+    const Status& status = each->status;
+    if (!status.is_leaving && (status.run == self_.run || place_of(status.id()) >= 0))
+      stayers.push_back(&status);
+  }
+  return stayers;
+}
+
+bool AttemptAgreement::hears_a_leaver() const {
+  return std::ranges::any_of(roster_.present(),
+                             [](const Peer* each) { return each->status.is_leaving; });
+}
+
+/// Each gets one of those that hold the least, so a spare if there is one.
+void AttemptAgreement::offer_heirs() {
+  Will& will = self_.will;
+  const auto before = std::exchange(will.offers, {});
+  will.all_leave = false;
+  if (self_.role == Role::follower || self_.run == 0 || !hears_a_leaver()) return;
+  const Launchers stayers = list_stayers();
+  will.all_leave = stayers.empty() && self_.role == Role::coordinator;
+  std::map<std::uint64_t, std::size_t> loads;
+  for (const Peer* each : roster_.present()) {
+    const Status& status = each->status;
+    loads[status.incarnation] += status.inherited_histories.size();
+    if (status.history.ballot == self_.newest_ballot) ++loads[status.incarnation];
+    ++loads[status.will.heir.incarnation];
+  }
+  for (const Peer* each : roster_.present()) {
+    const Status& leaver = each->status;
+    if (!leaver.is_leaving || leaver.will.is_settled) continue;
+    heir_wanted_at_ = awake_;
+    if (leaver.will.heir.incarnation != 0) continue;
+    std::map<std::size_t, Launchers> by_load;
+    for (const Status* stayer : stayers) {
+      if (std::ranges::count(leaver.will.passed_over, stayer->incarnation) == 0)
+        by_load[loads[stayer->incarnation]].push_back(stayer);
+    }
+    if (by_load.empty()) continue;
+    // Coordinators hear of leavers in different orders, and would each offer the first spare.
+    const Launchers& lightest = by_load.begin()->second;
+    const Status* heir = lightest[leaver.launcher % lightest.size()];
+    will.offers[leaver.incarnation] = heir->id();
+    ++loads[heir->incarnation];
+  }
+  has_news_ |= will.offers != before;
+}
+
+/// It does so before its ranks are gone, since the coordinators may be leaving too.
+void AttemptAgreement::choose_heir() {
+  Will& will = self_.will;
+  const Peer& heir = roster_[will.heir];
+  if (heir.has_exited() || heir.status.is_leaving) note_answer(HeirAnswer::refuses);
+  for (const Peer* each : roster_.present()) {
+    const auto& offers = each->status.will.offers;
+    const auto offer = offers.find(self_.incarnation);
+    if (will.heir.incarnation != 0 || offer == offers.end() ||
+        std::ranges::count(will.passed_over, offer->second.incarnation) > 0) {
+      continue;
+    }
+    will.heir = offer->second;
+    heir_seen_at_ = awake_;
+    has_news_ = true;
+  }
+}
+
+/// The members of that attempt have all pieces.
+bool AttemptAgreement::runs_without_this_one() const {
+  const std::uint32_t newest = self_.newest_ballot;
+  if (self_.ballot >= newest ||
+      std::ranges::count(self_.inherited_histories, newest, &History::ballot) > 0)
+    return false;
+  bool runs = false;
+  for (const Peer* each : roster_.present()) {
+    if (each->status.history.ballot != newest) continue;
+    if (!each->status.is_well()) return false;
+    runs = true;
+  }
+  return runs;
+}
+
+void AttemptAgreement::wait_to_leave() {
+  hold_wait();
+  const auto time_since = [&](Duration then) { return awake_ - std::max(then, phase_since_); };
+  const auto tells_that_all_leave = [](const auto& each) {
+    return each.second.status.will.all_leave;
+  };
+  const bool job_ends =
+      !may_restart() ||
+      (list_stayers().empty() && std::ranges::any_of(roster_.all(), tells_that_all_leave));
+  const bool is_overdue = time_since(heir_seen_at_) >= rules_.silence + kCallingAgain;
+  const bool is_needless = (self_.history.ballot == 0 && self_.inherited_histories.empty()) ||
+                           (!heir() && runs_without_this_one());
+  const bool is_hopeless = (is_overdue && !heir()) || time_since(handed_at_) >= rules_.patience;
+  Will& will = self_.will;
+  if (!will.is_settled && (job_ends || is_needless || is_hopeless)) {
+    will.heir = {};
+    will.is_settled = has_news_ = true;
+  }
+  if (is_overdue && heir()) note_answer(HeirAnswer::refuses);
+  // Followers get their heirs from a coordinator, and their signals may come after its own.
+  const bool is_needed = self_.role == Role::coordinator && rules_.coordinators < launchers() &&
+                         self_.run != 0 && awake_ < heir_wanted_at_ + kShutdownSpread;
+  if (will.is_settled && (job_ends || !is_needed)) end(LauncherPhase::left, "");
+}
+
+std::optional<LauncherId> AttemptAgreement::heir() const {
+  const Will& will = self_.will;
+  if (self_.phase != LauncherPhase::idle || will.is_settled || will.heir.incarnation == 0)
+    return std::nullopt;
+  return will.heir;
+}
+
+void AttemptAgreement::note_answer(HeirAnswer answer) {
+  heir_seen_at_ = awake_;
+  if (answer == HeirAnswer::has_more) {
+    handed_at_ = awake_;
+  } else if (answer == HeirAnswer::has_all) {
+    self_.will.is_settled = has_news_ = true;
+  } else {
+    self_.will.passed_over.push_back(std::exchange(self_.will.heir, {}).incarnation);
+    has_news_ = true;
+  }
+}
+
+bool AttemptAgreement::may_inherit_from(const LauncherId& id) const {
+  const Peer& leaver = roster_[id];
+  return !self_.is_leaving && !is_final(self_.phase) && !leaver.has_exited() && !leaver.is_silent &&
+         leaver.status.run == self_.run && leaver.status.phase == LauncherPhase::idle &&
+         leaver.status.will.heir == self_.id();
+}
+
+void AttemptAgreement::note_inheritance(const LauncherId& from, std::vector<Holding> holdings) {
+  const Status& leaver = roster_[from].status;
+  self_.inherited_histories.push_back(leaver.history);
+  std::ranges::copy(leaver.inherited_histories, std::back_inserter(self_.inherited_histories));
+  self_.holdings = std::move(holdings);
+  has_news_ = true;
+}
+
+}  // namespace landfall

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "launcher/restart/attempt_agreement.hpp"
+#include "launcher/restart/checkpoint_service.hpp"
+#include "launcher/restart/mesh.hpp"
+
+namespace landfall {
+
+/// Carries the pieces of a launcher that leaves to its heir, over the mesh. It serves both ends.
+class Handover {
+ public:
+  Handover(Mesh& mesh, AttemptAgreement& agreement, CheckpointService& checkpoints)
+      : mesh_(mesh), agreement_(agreement), checkpoints_(checkpoints) {}
+
+  /// Ignores other kinds of message.
+  void deliver(const LauncherId& sender, const Fields& fields);
+  /// A new connection must carry what the old one may have lost.
+  void repeat_for(const LauncherId& id);
+  /// After the status is sent, since an heir takes nothing before that has named it.
+  void advance();
+
+ private:
+  struct Departure {
+    LauncherId heir;
+    std::vector<Bequest> bequests;
+    std::uint64_t sent = 0;
+    std::optional<std::uint64_t> taken{};  ///< Nothing until the heir has accepted the list.
+  };
+  struct Arrival {
+    std::shared_ptr<const Fd> file;  ///< Null once nothing more is wanted.
+    std::vector<Bequest> bequests;
+    std::uint64_t total = 0;
+    std::uint64_t taken = 0;
+  };
+
+  void send_list(const LauncherId& heir);
+  void send_bytes(Departure& departure);
+  void take_answer(Departure& departure, const Fields& fields);
+
+  void take_list(const LauncherId& sender, std::string_view list);
+  bool has_room_for(std::uint64_t bytes) const;
+  void take_bytes(const LauncherId& sender, std::uint64_t offset, std::string_view bytes);
+  void answer(const LauncherId& sender);
+  void release(Arrival& arrival);
+
+  Mesh& mesh_;
+  AttemptAgreement& agreement_;
+  CheckpointService& checkpoints_;
+  std::optional<Departure> departure_;
+  std::map<LauncherId, Arrival> arrivals_;
+};
+
+}  // namespace landfall
