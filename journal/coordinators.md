@@ -61,6 +61,11 @@ The simulator found four bugs, all with `--followers` and none of safety.
 It passes statuses on as objects, and so missed that the cure of the first was left out of their encoding. With the full mesh it also met the manual's limit on a restore that renews
 its checkpoint (`--theme twins`, seed 14315 at the time). That is older than this design, and [has been fixed](bugs/restored-checkpoint-disowns-earlier-copies.md).
 
+## Two coordinators that hold one piece
+
+An independent tester (a model) killed the three coordinators of 12 nodes and 4 spares. They were 5 ranks apart, as the copies are, so the checkpoint was lost. That broke no promise about racks: the two
+are as far apart as any holders. But the manual offers a restart after the loss of all coordinators, so one now moves by up to two ranks where it would share a piece. To move the copies instead would shorten the run of neighbours that may be lost.
+
 ## What it costs
 
 `src/launcher/restart` grew from 4,700 lines to 5,400. The aim was fewer, but every rule for twins, loops and endings stayed, and each needed a form for followers.

@@ -47,7 +47,7 @@ std::vector<int> pair_nodes(std::vector<Site> sites) {
   // every second node may be lost.
   const bool has_switches =
       std::ranges::count(sites, sites[0].leaf, &Site::leaf) < std::ssize(sites);
-  const std::size_t far = std::max<std::size_t>(1, (has_switches ? nodes : nodes - 1) / 2);
+  const std::size_t far = has_switches ? nodes / 2 : keeper_distance(static_cast<int>(nodes));
   const std::size_t stride = std::max(far, size_of(*largest) % nodes);
   std::ranges::rotate(ring, largest);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -14,6 +15,9 @@ struct Site {
   /// Orders the nodes where their numbers do not: a spare is no neighbour of those that it joins.
   std::uint64_t launcher = 0;
 };
+
+/// How many nodes away a node's second copies lie, if nothing is known of domains or switches.
+constexpr int keeper_distance(int nodes) { return std::max(1, (nodes - 1) / 2); }
 
 /// For each rank, the rank that keeps the second copy of its piece, or -1 in a job of one node.
 ///

@@ -20,8 +20,7 @@ AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials&
                                    RunId run_id, Time now)
     : rules_(rules),
       run_id_(std::move(run_id)),
-      roster_({credentials.launcher, credentials.incarnation}, {launchers(), rules.coordinators},
-              rules.silence),
+      roster_({credentials.launcher, credentials.incarnation}, rules.succession(), rules.silence),
       self_(roster_.own()),
       last_advance_(now) {
   self_.vote = credentials.inherited;

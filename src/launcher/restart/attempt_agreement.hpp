@@ -28,6 +28,8 @@ struct AttemptRules {
   /// The standing ones. One is enough to restart, and the loss of a quarter of the ranks in a row
   /// leaves two. In a small job followers would save too little.
   int coordinators = places + spares <= 6 ? places + spares : 3;
+
+  Succession succession() const { return {places + spares, coordinators, places}; }
 };
 
 /// What an attempt has left on this machine.
@@ -138,7 +140,8 @@ class AttemptAgreement {
   bool awaits_data_network() const { return outage_since_.has_value(); }
 
  private:
-  /// Time for a launcher that is alive to be heard as it now is.
+  /// Time for a launcher that is alive to be heard as it now is. The mesh makes an unanswered call
+  /// afresh after as long.
   static constexpr Duration kSettling = std::chrono::seconds(3);
 
   /// A launcher of another run.

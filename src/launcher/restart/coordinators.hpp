@@ -1,9 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <compare>
 #include <cstdint>
 #include <set>
+#include <vector>
+
+#include "checkpoint/keepers.hpp"
 
 // Who is connected with whom. A few launchers, the coordinators, are connected with all others.
 // The rest, the followers, are connected only with those. journal/coordinators.md says why.
@@ -49,29 +53,46 @@ struct Wanted {
   std::set<int> sought{};  ///< These are called only while no urgent call is getting through.
 };
 
-/// The order in which launchers take on a coordinator's work. It cuts the ranks into equal blocks,
-/// and takes the first of each, then the second, so that the loss of a rack leaves most in place.
+/// The order in which launchers take on a coordinator's work. It cuts the ranks into blocks of
+/// about one size, and takes the first of each, then the second, so that the loss of a rack leaves
+/// most in place.
 class Succession {
  public:
-  Succession(int launchers, int standing) : launchers_(launchers), standing_(standing) {}
+  /// The first `places` launchers begin the job. No two of them that hold the same piece by default
+  /// are both standing, if that can be avoided.
+  Succession(int launchers, int standing, int places = 0) : launchers_(launchers) {
+    const auto is_unfit = [&](int launcher) {
+      return std::ranges::any_of(firsts_, [&](int first) {
+        const int distance = std::min(launcher - first, places - (launcher - first));
+        return launcher <= first || (launcher < places && distance == keeper_distance(places));
+      });
+    };
+    for (int block = 0; block < standing; ++block) {
+      const int even = block * launchers / standing;
+      const auto choices = {even, even - 1, even + 1, even + 2};
+      const auto* const fit = std::ranges::find_if_not(choices, is_unfit);
+      const bool has_room = fit != choices.end() && *fit < (block + 1) * launchers / standing;
+      firsts_.push_back(has_room ? *fit : even);
+    }
+  }
 
   int launchers() const { return launchers_; }
   /// How many are always coordinators. They have the first turns.
-  int standing() const { return standing_; }
-  bool is_standing(int launcher) const { return turn_of(launcher) < standing_; }
+  int standing() const { return static_cast<int>(firsts_.size()); }
+  bool is_standing(int launcher) const { return turn_of(launcher) < standing(); }
   int turn_of(int launcher) const {
-    const int block = ((launcher + 1) * standing_ - 1) / launchers_;
-    return (launcher - launcher_at(block)) * standing_ + block;
+    const auto first = std::ranges::upper_bound(firsts_, launcher) - 1;
+    return (launcher - *first) * standing() + static_cast<int>(first - firsts_.begin());
   }
   /// Every launcher has a turn below this.
-  int turns() const { return launchers_ + standing_; }
+  int turns() const { return launchers_ + 3 * standing(); }
   int launcher_at(int turn) const {
-    return (turn % standing_ * launchers_ / standing_ + turn / standing_) % launchers_;
+    return (firsts_[turn % standing()] + turn / standing()) % launchers_;
   }
 
  private:
   int launchers_;
-  int standing_;
+  std::vector<int> firsts_;  ///< By block.
 };
 
 }  // namespace landfall

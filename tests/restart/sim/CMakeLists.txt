@@ -42,7 +42,8 @@ set_tests_properties(restart.simulator.reboots restart.simulator.memory restart.
 # Both holders of a restored piece are lost, and a launcher that was cut off has it.
 add_test(NAME restart.simulator.earlier_holder COMMAND simulate-restarts --theme twins --seed 234879)
 
-add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp)
+add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp
+                              ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
 target_link_libraries(agreement_test PRIVATE landfall_attempts GTest::gtest_main)
 gtest_discover_tests(agreement_test TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST
                      PROPERTIES TIMEOUT 60)

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <numeric>
 
 #include "launcher/restart/attempt_agreement.hpp"
 
@@ -9,12 +10,32 @@ namespace {
 
 TEST(Coordinators, OutliveTheLossOfAnyQuarterInARow) {
   for (int launchers = 7; launchers <= 300; ++launchers) {
-    const Succession succession(launchers, AttemptRules{.places = launchers}.coordinators);
+    const Succession succession = AttemptRules{.places = launchers}.succession();
     for (int first = 0; first < launchers; ++first) {
       int left = 0;
       for (int each = launchers / 4; each < launchers; ++each)
         left += succession.is_standing((first + each) % launchers) ? 1 : 0;
       ASSERT_GE(left, 2) << launchers << " launchers, from " << first;
+    }
+  }
+}
+
+TEST(Coordinators, NeverHoldBothCopiesOfAPiece) {
+  for (int places = 4; places <= 100; ++places) {
+    std::vector<int> nodes(places);
+    std::iota(nodes.begin(), nodes.end(), 0);
+    const std::vector<int> keepers = choose_keepers(nodes, std::vector<Site>(places));
+    // Of seven nodes, only three neighbours share no piece, and one rack would take them all.
+    for (int spares = places == 7 ? 1 : std::max(0, 7 - places); spares < places; ++spares) {
+      const Succession succession = AttemptRules{.places = places, .spares = spares}.succession();
+      for (const int node : nodes) {
+        ASSERT_FALSE(succession.is_standing(node) && succession.is_standing(keepers[node]))
+            << places << " nodes and " << spares << " spares";
+      }
+      for (int launcher = 0; launcher < places + spares; ++launcher) {
+        ASSERT_LT(succession.turn_of(launcher), succession.turns());
+        ASSERT_EQ(succession.launcher_at(succession.turn_of(launcher)), launcher);
+      }
     }
   }
 }

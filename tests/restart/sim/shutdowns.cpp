@@ -19,7 +19,7 @@ bool World::has_leavers() const {
 void World::strike_with_shutdowns() {
   next_fault_ = now_ + dice_.up_to(dice_.chance(0.5) ? 300ms : 2 * mean_gap_);
   const bool is_whole = !has_leavers() && may_lose_memory();
-  const landfall::Succession succession(rules_.places + rules_.spares, rules_.coordinators);
+  const landfall::Succession succession = rules_.succession();
   std::vector<int> stayers;
   for (int index = 0; index < count_; ++index) {
     if (!machines_[index].launcher) continue;

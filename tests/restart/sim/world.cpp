@@ -393,8 +393,7 @@ void World::judge_calls(const Launcher& launcher) const {
   const bool may_call_all =
       status.history.place == 0 || 2 * std::ssize(status.heard) > rules_.places + rules_.spares ||
       is_final(status.phase) || (!members.empty() && members.front().id() == status.id()) ||
-      landfall::Succession(rules_.places + rules_.spares, rules_.coordinators)
-          .is_standing(status.launcher);
+      rules_.succession().is_standing(status.launcher);
   const landfall::Wanted& wanted = launcher.agreement.wanted();
   if ((wanted.is_all && !may_call_all) ||
       std::ssize(wanted.urgent) + std::ssize(wanted.sought) > rules_.coordinators + 5)
