@@ -42,3 +42,12 @@ that a checkpoint is a copy of the one that they restored. That [was built later
 The simulator's schedules seldom need a loan: 60,000 of them did not catch a lender that keeps its vote. `restart.LentVotes` has two fixed schedules for that.
 
 A launcher that was replaced now hears how the job ends, and exits with 0 if it has succeeded, as a spare does.
+
+## Waiting for the old one
+
+After a cut, calls get through one by one. `restart.twins.Holders` failed in 24 of 60 runs under load, since a twin took the place of a holder that was heard a moment later. Nothing was lost, but the restart moved a checkpoint for
+nothing, and some pieces had one copy meanwhile. No message can show that a launcher is about to be heard, so only a wait helps. It lasts 3 s, after which the mesh makes any unanswered call afresh. No guarantee rests on it,
+and a successor at the same address is not held up.
+
+The first version (`af10882`) passed 50 of 50 runs, yet a fixed schedule showed that it waited only 0.6 s. The twin does not know whom it replaces, and proposed the plan itself once the others' turns had passed.
+A launcher now leaves those 3 s to any coordinator that was in a later attempt than itself.

@@ -226,21 +226,24 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
   const auto seniority = [&](const Status& each) {
     return std::tuple(plan.has_member(each.incarnation), each.history.ballot, -each.launcher);
   };
-  Duration hold = waits ? kSettling : 0s;
+  Duration settling = waits ? kSettling : 0s;
+  Duration turns{};
   for (const Status* each : idle) {
     if (each->role == Role::follower || seniority(*each) <= seniority(self_)) continue;
     if (plan.has_member(each->incarnation) && !plan.has_member(self_.incarnation)) return;
-    hold += kTurn;
+    if (each->history.ballot > self_.history.ballot) settling = kSettling;
+    turns += kTurn;
   }
-  if (is_surveyed && awake_ >= *plannable_since_ + hold) propose(std::move(plan), idle);
+  if (is_surveyed && awake_ >= *plannable_since_ + settling + turns) propose(std::move(plan), idle);
 }
 
-/// Whether more launchers are likely to hear each other in a moment.
+/// Whether more launchers are likely to hear each other in a moment. No guarantee rests on this
+/// wait. It spares a transfer of the checkpoint, during which some pieces have one copy.
 bool AttemptAgreement::may_yet_improve(const AttemptPlan& plan, const Launchers& idle) const {
   for (std::size_t place = 0; !lost_since_ && place < last_members_.size(); ++place) {
     const LauncherId last = last_members_[place].id();
     const LauncherId next = plan.members[place].id();
-    // A twin shows a cut too, to one that was behind it and so has seen no loss.
+    // A launcher that the cut has parted from the twin has seen no loss, but the twin shows it.
     if ((was_cut_ || next.launcher == last.launcher) && next != last && !roster_[last].has_exited())
       return true;
   }

@@ -121,6 +121,21 @@ TEST(LentVotes, ReturnFromAPlanThatNeverBegan) {
   EXPECT_TRUE(job.launchers[2].has_settled_votes());
 }
 
+/// After a cut, calls get through one by one. Each that was unanswered is made afresh within 3 s.
+TEST(Twins, LeaveItsPlaceToALauncherThatIsHeardWithinOneCall) {
+  Job job(5, false, 3, 0);
+  job.paused = 1;
+  job.run_for(6s);
+  job.boot(1);
+  job.run_for(1s);
+  for (int launcher = 0; launcher < 3; ++launcher) job.fail(launcher);
+  job.run_for(2900ms);
+  job.paused = -1;
+  job.run_for(5s);
+  EXPECT_TRUE(job.launchers[1].has_settled_votes());
+  EXPECT_EQ(job.phase(3), LauncherPhase::idle);
+}
+
 /// It would count among the K + 1 who remember the job, of which one must have been in it.
 TEST(OperatorsWord, IsNotBackedByALauncherThatOnlyWatchedItsTwinRun) {
   Job job(5, false, 2, 0);
