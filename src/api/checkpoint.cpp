@@ -87,6 +87,7 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
   run_hooks(*this, *std::shared_ptr(session_));
   Team::State& world = *world_.state_;
   world.run_whole([&] { prepare(*this, world, Operation::checkpoint, arrays).save(step, arrays); });
+  session_->show_checkpoint(step);
 }
 
 PlainVector<std::size_t> Job::saved_sizes() {
@@ -114,8 +115,10 @@ void Job::mark_unfinished() {
 
 std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays) {
   Team::State& world = *world_.state_;
-  return world.run_whole(
+  const std::optional<std::uint64_t> step = world.run_whole(
       [&] { return prepare(*this, world, Operation::restore, arrays).restore(arrays); });
+  if (step) session_->show_checkpoint(*step);
+  return step;
 }
 
 }  // namespace landfall

@@ -57,6 +57,7 @@ void Request::start(Session::Call& call, Bytes values) {
 bool Request::test(Session::Call& call) {
   const bool decided = closing_on_error(call, step_, [&] {
     if (call.test([&] { return is_decided(); })) return true;
+    call.activity().on_test();
     check_nobody_left(call);
     return false;
   });
@@ -110,6 +111,8 @@ VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
   }
   if (decision.arguments.operation == Operation::watch) return decision;
   if (decision.arguments.operation != Operation::join) call.last_step() = report;
+  call.activity().on_step(decision.arguments.operation, team_.size(),
+                          report.last_rank == session_.rank(), started_at, now);
   call.timeline().record(session_.node(), decision.id.context, decision.arguments.operation,
                          started_at, report);
   session_.memory().tidy(now);

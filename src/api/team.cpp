@@ -24,9 +24,11 @@ void Team::poll_until(const char* name, const std::function<bool()>& done) const
   Session::Call call(*state_->session(), Session::Call::Finishing{});
   const DeadlockDetector::Wait wait(*state_->detector(), call, DeadlockDetector::Kind::step, name);
   const Timeline::Waiting waiting(call.timeline());
+  Time now = clock_now();
+  const ActivityLog::Waiting counted(call.activity(), now);
   for (bool ended = false;;) {
-    call.await_unlocked([&, look_due = clock_now() + kBeatPeriod / 2] {
-      while (!ended && clock_now() < look_due) ended = done();
+    call.await_unlocked([&, look_due = now + kBeatPeriod / 2] {
+      for (; !ended && now < look_due; now = clock_now()) ended = done();
     });
     if (ended) return;
     if (!state_->session()->is_over()) wait.look();

@@ -21,9 +21,10 @@ class CpuSet {
   }
 
   /// Where the calling thread may run.
-  static CpuSet of_this_thread() {
+  static CpuSet of_this_thread() { return of_thread(0); }
+  static CpuSet of_thread(pid_t thread) {
     CpuSet set;
-    sched_getaffinity(0, sizeof set.masks_, set.masks_.data());
+    sched_getaffinity(thread, sizeof set.masks_, set.masks_.data());
     return set;
   }
   /// Returns -1 if it may run on none of them.

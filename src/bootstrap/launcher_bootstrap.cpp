@@ -136,6 +136,16 @@ HaltReporter::HaltReporter() {
   }
 }
 
+void HaltReporter::send_bulletin(int file) const {
+  constexpr int kMillisecondsBetween = 2;
+  if (socket_ < 0) return;
+  const std::string request = pack({kBulletinRequest, std::to_string(rank_)});
+  for (;; ::poll(nullptr, 0, kMillisecondsBetween)) {
+    const int error = send_packet(socket_, request, file);
+    if (error != EAGAIN && error != ETOOMANYREFS) return;
+  }
+}
+
 void HaltReporter::report(const Error& error) const {
   if (socket_ >= 0) send_packet(socket_, pack_report(kHaltRequest, rank_, error));
 }

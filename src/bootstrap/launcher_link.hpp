@@ -32,6 +32,8 @@ inline constexpr const char* kLeftRequest = "left";
 inline constexpr const char* kReportRequest = "report";
 /// The same fields, for a failure that the program may not have noticed.
 inline constexpr const char* kHaltRequest = "halt";
+/// Fields: kind, rank. The Bulletin of its engine is attached.
+inline constexpr const char* kBulletinRequest = "bulletin";
 inline constexpr std::size_t kLargestRequest = std::size_t{64} * 1024;
 
 std::string describe_link(int socket, int board);
@@ -54,6 +56,8 @@ class HaltReporter {
 
   /// Never waits. One rank's report is enough for its launcher.
   void report(const Error& error) const;
+  /// Hands over the file of the node's Bulletin. It waits while the launcher is behind.
+  void send_bulletin(int file) const;
 
  private:
   int socket_ = -1;

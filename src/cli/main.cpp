@@ -10,6 +10,7 @@
 #include "cli/doctor.hpp"
 #include "cli/host_options.hpp"
 #include "cli/launch_options.hpp"
+#include "cli/status.hpp"
 #include "cli/summary.hpp"
 #include "landfall/error.hpp"
 #include "launcher/hosts/protocol.hpp"
@@ -25,6 +26,7 @@ constexpr int kUsageStatus = 2;
 constexpr const char* kExamples = R"(Examples:
   landfall run --nodes 4 --ranks-per-node 8 -- ./model
   landfall bench alltoall --nodes 4 --ranks-per-node 8 --block 8KiB
+  landfall status
   landfall summary timeline.json
   landfall checkpoints /scratch/forecast
   landfall doctor
@@ -113,15 +115,19 @@ int dispatch(const std::vector<std::string>& words, const std::optional<Assignme
   CLI::App* doctor = app.add_subcommand("doctor", "Check this machine, and say what to fix");
   add_setting_options(*doctor, {"--interface", "--mtu", "--heap", "--socket-buffer"});
 
+  bool as_json = false;
+  CLI::App* status =
+      app.add_subcommand("status", "Show your jobs that run on this machine, and what slows them");
+  status->add_flag("--json", as_json, "Print one line of JSON");
+
   std::vector<std::string> timelines;
   CLI::App* summary =
-      app.add_subcommand("summary", "Say where a job's time went, and which ranks came last");
+      app.add_subcommand("summary", "Say where a job's time went, and what slowed it");
   summary->add_option("FILE", timelines, "What --timeline wrote, one from each machine")
       ->required();
 
   std::string folder;
   std::string new_name;
-  bool as_json = false;
   CLI::App* checkpoints =
       app.add_subcommand("checkpoints", "List the checkpoints in a folder, and verify every byte");
   checkpoints->add_option("DIR", folder, "What --checkpoint-dir named")->required();
@@ -147,6 +153,7 @@ int dispatch(const std::vector<std::string>& words, const std::optional<Assignme
   if (*doctor) return run_doctor();
   if (*resume) return resume_as(folder, new_name);
   if (*checkpoints) return run_checkpoints(folder, as_json);
+  if (*status) return run_status(as_json);
   if (*summary) return run_summary(timelines);
   std::fputs(app.help().c_str(), stderr);
   return kUsageStatus;

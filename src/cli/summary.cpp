@@ -3,41 +3,27 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <set>
 #include <span>
 
+#include "base/median.hpp"
 #include "cli/trace.hpp"
 #include "landfall/error.hpp"
 #include "settings/units.hpp"
+#include "status/causes.hpp"
 
 namespace landfall {
 namespace {
 
 constexpr std::size_t kRows = 5;
-/// Fewer steps tell nothing about a habit.
-constexpr std::size_t kFewestSteps = 10;
-/// A smaller share of the run is not worth a user's attention.
-constexpr double kNotableDelay = 0.02;
-/// Of the steps, beyond those in which chance makes a rank last. Networks are not quite fair.
-constexpr double kNotableShare = 1.0 / 6;
-/// Equal work on the cores of one machine differs by a few percent.
-constexpr double kNotableWork = 1.1;
 
 using Part = Trace::Part;
 using Step = Trace::Step;
 
 double sum(const std::vector<double>& values) { return std::reduce(values.begin(), values.end()); }
 
-std::string format_time(double microseconds) {
-  if (microseconds >= 1e6) return fmt::format("{:.2f} s", microseconds / 1e6);
-  return fmt::format("{:.3f} ms", microseconds / 1e3);
-}
-
-std::string count_of(std::size_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
+std::string format_time(double microseconds) { return format_seconds(microseconds / 1e6); }
 
 /// From the first step's first entry to the last step's last end.
 double span_of(const Trace& trace) {
@@ -111,27 +97,18 @@ void print_time(const Trace& trace, double span) {
 }
 
 /// The steps that one rank or node entered last.
-struct Lateness {
+struct Delays {
   int who = 0;
   std::size_t steps = 0;       ///< That it shared with others.
   std::vector<double> delays;  ///< Behind the last of the others.
   std::vector<double> waits;   ///< The part of each delay for which all others were blocked.
-
-  double by_chance = 0;  ///< In how many steps it would come last among equals.
-  double variance = 0;   ///< Of that number.
-
-  /// One of two equals comes last in half of the steps, so most steps are not always enough.
-  bool is_habit() const {
-    const double excess = static_cast<double>(delays.size()) - by_chance;
-    return steps >= kFewestSteps && 2 * delays.size() > steps &&
-           excess >= std::max(3 * std::sqrt(variance), kNotableShare * static_cast<double>(steps));
-  }
+  double by_chance = 0;        ///< In how many steps it would come last among equals.
 };
 
 /// Those that cost the most time come first. `group` gives the rank or node of a part.
 template <class Group>
-std::vector<Lateness> find_lateness(const Trace& trace, Group group) {
-  std::map<int, Lateness> all;
+std::vector<Delays> find_lateness(const Trace& trace, Group group) {
+  std::map<int, Delays> all;
   for (const Step& step : trace.steps) {
     std::map<int, double> entries;
     for (const Part& part : step.parts) {
@@ -141,10 +118,9 @@ std::vector<Lateness> find_lateness(const Trace& trace, Group group) {
     if (entries.size() < 2) continue;
     const double chance = 1 / static_cast<double>(entries.size());
     for (const auto& [who, entry] : entries) {
-      Lateness& lateness = all.try_emplace(who, Lateness{who, 0, {}, {}}).first->second;
+      Delays& lateness = all.try_emplace(who, Delays{who, 0, {}, {}}).first->second;
       ++lateness.steps;
       lateness.by_chance += chance;
-      lateness.variance += chance * (1 - chance);
     }
     const auto latest = [&] {
       return std::ranges::max_element(entries, {}, &std::pair<const int, double>::second);
@@ -156,67 +132,66 @@ std::vector<Lateness> find_lateness(const Trace& trace, Group group) {
     }
     all[last.key()].waits.push_back(wait);
   }
-  std::vector<Lateness> late;
+  std::vector<Delays> late;
   for (auto& [who, lateness] : all) {
     if (!lateness.delays.empty()) late.push_back(std::move(lateness));
   }
-  std::ranges::sort(late, std::greater(), [](const Lateness& each) {
+  std::ranges::sort(late, std::greater(), [](const Delays& each) {
     return std::pair(sum(each.waits), sum(each.delays));
   });
   return late;
 }
 
-/// Returns what to say of those that are late in most steps.
+Lateness sum_up(const Delays& of, int rank, int node) {
+  return {rank,
+          node,
+          static_cast<double>(of.steps),
+          static_cast<double>(of.delays.size()),
+          of.by_chance,
+          sum(of.waits) / 1e6};
+}
+
 template <class Name>
-std::vector<std::string> print_lateness(std::string_view title, const std::vector<Lateness>& late,
-                                        double span, Name name) {
-  if (late.empty()) return {};
+void print_lateness(std::string_view title, const std::vector<Delays>& late, Name name) {
+  if (late.empty()) return;
   constexpr std::string_view kRow = "  {:<24}{:>14}{:>12}{:>12}\n";
   fmt::print("\n{} that came last\n", title);
   fmt::print(kRow, "", "steps", "median by", "in all");
-  std::vector<std::string> findings;
-  for (const Lateness& each : std::span(late).first(std::min(late.size(), kRows))) {
-    const std::string steps = fmt::format("{} of {}", each.delays.size(), each.steps);
-    fmt::print(kRow, name(each.who), steps, format_time(median(each.delays)),
-               format_time(sum(each.delays)));
-    if (!each.is_habit() || sum(each.waits) < kNotableDelay * span) continue;
-    findings.push_back(fmt::format("{} came last in {} steps, and kept all others waiting for {}",
-                                   name(each.who), steps, format_time(sum(each.waits))));
+  for (const Delays& each : std::span(late).first(std::min(late.size(), kRows))) {
+    fmt::print(kRow, name(each.who), fmt::format("{} of {}", each.delays.size(), each.steps),
+               format_time(median(each.delays)), format_time(sum(each.delays)));
   }
-  return findings;
 }
 
-/// Where ranks share cores, the scheduler decides who comes last. Their CPU time still shows who
-/// has more to do, or does it more slowly.
-template <class Name>
-std::vector<std::string> print_work(const Trace& trace, double span, Name name) {
-  std::map<int, std::vector<double>> by_rank;
+std::vector<Work> find_work(const Trace& trace) {
+  std::map<int, Work> by_rank;
   for (const Step& step : trace.steps) {
-    for (const Part& part : step.parts) by_rank[part.rank].push_back(part.cpu);
+    for (const Part& part : step.parts) {
+      Work& work =
+          by_rank.try_emplace(part.rank, Work{part.rank, trace.nodes.at(part.rank)}).first->second;
+      ++work.steps;
+      work.at_least = work.at_most += part.cpu / 1e6;
+    }
   }
-  std::vector<std::pair<double, int>> rows;
-  std::vector<double> totals;
-  rows.reserve(by_rank.size());
-  for (const auto& [rank, times] : by_rank)
-    rows.emplace_back(totals.emplace_back(sum(times)), rank);
-  const double usual = median(totals);
-  if (usual <= 0 || rows.size() < 2) return {};
-  std::ranges::sort(rows, std::greater());
+  std::vector<Work> all;
+  all.reserve(by_rank.size());
+  for (const auto& [rank, work] : by_rank) all.push_back(work);
+  std::ranges::stable_sort(all, std::greater(), &Work::at_least);
+  return all;
+}
 
+/// `all` is sorted.
+void print_work(const Trace& trace, std::span<const Work> all) {
+  const double usual = all[all.size() / 2].at_least;
+  if (usual <= 0 || all.size() < 2) return;
   constexpr std::string_view kRow = "  {:<24}{:>14}{:>24}\n";
-  fmt::print("\nRanks that computed longest\n");
+  fmt::print("\nRanks that computed longest{}\n",
+             may_wait_elsewhere(trace.reports) ? ", or waited in MPI" : "");
   fmt::print(kRow, "", "CPU time", "above the median rank");
-  std::vector<std::string> findings;
-  for (const auto& [time, rank] : std::span(rows).first(std::min(rows.size(), kRows))) {
-    const std::string excess = fmt::format("{:.0f}%", 100 * (time / usual - 1));
-    fmt::print(kRow, name(rank), format_time(time), excess);
-    if (by_rank[rank].size() < kFewestSteps || time < kNotableWork * usual ||
-        time < kNotableDelay * span)
-      continue;
-    findings.push_back(
-        fmt::format("{} computed {} longer than the median rank", name(rank), excess));
+  for (const Work& work : all.first(std::min(all.size(), kRows))) {
+    fmt::print(kRow, name_rank({}, work.rank, work.node), format_seconds(work.at_least),
+               fmt::format("{:.0f}%", 100 * (work.at_least / usual - 1)));
   }
-  return findings;
 }
 
 }  // namespace
@@ -238,19 +213,23 @@ int run_summary(const std::vector<std::string>& timelines) {
   print_missing(trace);
   print_time(trace, span);
 
-  const auto name_rank = [&](int rank) {
-    return fmt::format("rank {} (node {})", rank, trace.nodes.at(rank));
-  };
-  const auto name_node = [](int node) { return fmt::format("node {}", node); };
+  const auto name_of_rank = [&](int rank) { return name_rank({}, rank, trace.nodes.at(rank)); };
+  const auto name_of_node = [&](int node) { return name_host(trace.names, node); };
   const auto node_of = [&](const Part& part) { return trace.nodes.at(part.rank); };
   const auto late_ranks = find_lateness(trace, [](const Part& part) { return part.rank; });
-  std::vector<std::string> findings = print_lateness("Ranks", late_ranks, span, name_rank);
-  const auto late_nodes = print_lateness("Nodes", find_lateness(trace, node_of), span, name_node);
-  if (findings.empty()) findings = late_nodes;
-  std::ranges::copy(print_work(trace, span, name_rank), std::back_inserter(findings));
+  const auto late_nodes = find_lateness(trace, node_of);
+  Evidence evidence{span / 1e6, trace.reports, trace.names};
+  for (const Delays& rank : late_ranks)
+    evidence.late_ranks.push_back(sum_up(rank, rank.who, trace.nodes.at(rank.who)));
+  for (const Delays& node : late_nodes) evidence.late_nodes.push_back(sum_up(node, -1, node.who));
+  evidence.work = find_work(trace);
+  print_lateness("Ranks", late_ranks, name_of_rank);
+  print_lateness("Nodes", late_nodes, name_of_node);
+  print_work(trace, evidence.work);
 
-  fmt::print("\n{}", findings.empty() ? "No rank or node stands out.\n" : "");
-  for (const std::string& finding : findings) fmt::print("Slow: {}.\n", finding);
+  const std::vector<Finding> causes = find_causes(evidence);
+  fmt::print("\n{}", causes.empty() ? "No rank or node stands out.\n" : "");
+  for (const Finding& cause : causes) fmt::print("Slow: {}.\n", cause.text);
   return 0;
 }
 

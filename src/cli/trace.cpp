@@ -10,6 +10,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/median.hpp"
 #include "landfall/error.hpp"
 #include "launcher/layout.hpp"
 
@@ -73,6 +74,8 @@ class Reader {
       name_track(event, file);
     } else if (name == "process_name") {
       check_job(event.at("args").value("job", ""));
+    } else if (name == "links") {
+      take_links(event.at("pid").get<int>() - 1, event.at("args"));
     } else if (event.at("ph") == "X") {
       add_phase(event, name, file);
     }
@@ -84,6 +87,25 @@ class Reader {
     if (!job.empty() && job != job_)
       throw std::runtime_error(
           "it is of another job than an earlier file; give one from each machine");
+  }
+
+  void take_links(int node, const Json& arguments) {
+    if (node < 0 || node >= kMaxNodes) throw std::runtime_error("it has more nodes than any job");
+    trace_.names.resize(std::max<std::size_t>(trace_.names.size(), node + 1));
+    trace_.reports.resize(trace_.names.size());
+    trace_.names[node] = {arguments.at("host"), arguments.at("cards"), {}, {}};
+    NodeReport& report = trace_.reports[node] = {};
+    report.head.node = node;
+    report.head.may_wait_elsewhere = arguments.at("may_wait_elsewhere").get<bool>() ? 1 : 0;
+    for (const Json& link : arguments.at("links")) {
+      report.links.push_back({.rail = link.at("rail"),
+                              .peer = link.at("to"),
+                              .peers = link.at("peers"),
+                              .sent = link.at("sent"),
+                              .received = link.at("received"),
+                              .wait = link.at("wait"),
+                              .loss = link.at("loss")});
+    }
   }
 
   void name_track(const Json& event, int file) {
@@ -174,13 +196,6 @@ Trace read_timelines(const std::vector<std::string>& paths) {
   Trace trace = reader.finish();
   align_clocks(trace, paths.size());
   return trace;
-}
-
-double median(std::vector<double> values) {
-  if (values.empty()) return 0;
-  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
 }
 
 }  // namespace landfall

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "status/report.hpp"
+
 namespace landfall {
 
 /// The steps in the timelines of one job. Times are in microseconds.
@@ -30,12 +32,12 @@ struct Trace {
   int ranks = 0;             ///< Of the job, as far as the files tell.
   std::map<int, int> nodes;  ///< By rank.
   std::vector<Step> steps;
+  // By node. Files of versions up to 0.5 have neither.
+  std::vector<NodeNames> names;
+  std::vector<NodeReport> reports;  ///< They have only links.
 };
 
 /// Takes a file from each machine, and puts all their times on one clock. A file may be cut short.
 Trace read_timelines(const std::vector<std::string>& paths);
-
-/// The lower one, if there are two.
-double median(std::vector<double> values);
 
 }  // namespace landfall

@@ -54,6 +54,12 @@ class Steps {
   /// Whether any step may have to move or take blocks or votes.
   bool is_active() const { return !active_.empty() || parked_on_socket_ != 0; }
   std::size_t active_count() const { return active_.size(); }
+  /// Calls `use` with each active step and its team, until that returns false.
+  void visit_active(auto use) const {
+    for (const Context* context : active_) {
+      if (!use(context->undecided.front(), context->neighbours.team())) return;
+    }
+  }
   bool needs_socket() const;
   bool has_lanes_at_work() const;
   Time deadline() const;

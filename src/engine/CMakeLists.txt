@@ -7,6 +7,8 @@ target_link_libraries(landfall_lane PUBLIC landfall_rma landfall_transport)
 
 add_executable(landfall-engine engine.cpp local_ranks.cpp main.cpp)
 target_link_libraries(landfall-engine PRIVATE landfall_failure landfall_cores landfall_lane)
+target_sources(landfall-engine PRIVATE status_service.cpp)
+target_link_libraries(landfall-engine PRIVATE landfall_status)
 # The library looks for it here, relative to itself.
 set_target_properties(landfall-engine PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/landfall)

@@ -12,8 +12,10 @@
 #include "engine/held_lanes.hpp"
 #include "engine/lane.hpp"
 #include "engine/local_ranks.hpp"
+#include "engine/status_service.hpp"
 #include "failure/control.hpp"
 #include "shm/handover.hpp"
+#include "status/local_socket.hpp"
 
 namespace landfall {
 namespace {
@@ -46,7 +48,7 @@ class Engine {
     std::vector<std::jthread> threads;
     // Without this, an exception here would wait for the lanes for ever.
     const ScopeExit halts_lanes([&] { node.halt_lanes(); });
-    threads.reserve(config_.job.lanes + 1);
+    threads.reserve(config_.job.lanes + 2);
     for (int lane = 0; lane < config_.job.lanes; ++lane) {
       threads.emplace_back(
           [this, &node, lane](const std::stop_token& stop) { run_lane(node, lane, stop); });
@@ -55,7 +57,8 @@ class Engine {
       node.status.ended_local.store(local_ranks_.await_end(stop) + 1);
       doorbells_.wake_thread(kControl);
     });
-    local_ranks_.welcome(segment_file_, config_.job);
+    threads.emplace_back([this](const std::stop_token& stop) { run_status(stop); });
+    local_ranks_.welcome(segment_file_, bulletin_file_, config_.job);
     run_control(node);
     if (node.status.engine_must_die.load() != 0) _exit(kEngineSawFailure);
     return node.status.ending.load() == NodeStatus::Ending::left;
@@ -70,6 +73,9 @@ class Engine {
     for (int lane = 0; lane < config_.job.lanes; ++lane)
       add_thread(lane, kFirstLaneSocketFd + lane);
     add_thread(kControl, kControlSocketFd);
+    status_mail_.emplace();
+    status_listener_ = listen_for_status(config_.job.key);
+    bulletin_file_ = make_memory_file("landfall-bulletin", sizeof(Bulletin));
   }
 
   void settle_on_cores() {
@@ -126,8 +132,23 @@ class Engine {
     }
   }
 
+  void run_status(const std::stop_token& stop) try {
+    prctl(PR_SET_NAME, "status");
+    const Mapping page(bulletin_file_);
+    auto& bulletin = *reinterpret_cast<Bulletin*>(page.bytes().data());
+    StatusService(segment_, local_ranks_.pids(), *status_mail_, doorbells_, status_listener_,
+                  bulletin)
+        .run(stop);
+    bulletin.is_over.store(true);
+  } catch (const std::exception& error) {
+    // log_line needs the heap.
+    std::fprintf(stderr, "landfall: node %d goes on without status: %s\n", config_.node,
+                 error.what());
+  }
+
   void run_control(const Node& node) {
     Control control(node, uplink_, clock_now());
+    control.carry(*status_mail_);
     loop(kControl, kControlReads).run(control, home_of(0), &held_lanes_);
     if (node.status.ending.load() != NodeStatus::Ending::failed) return;
     // The verdict counts on its last floods, and those on an emulated path would end with the
@@ -142,6 +163,9 @@ class Engine {
   Doorbells doorbells_;
   LocalRanks local_ranks_;
   HeldLanes held_lanes_{segment_.status(), config_.job.lanes};
+  std::optional<StatusMail> status_mail_;
+  Fd status_listener_;
+  Fd bulletin_file_;
   Uplink uplink_;
   CpuOrder lane_cpus_{};
   bool lanes_share_cores_ = false;

@@ -71,13 +71,14 @@ bool LocalRanks::await_input(const Fd& source, const Fd& starter, Duration& pati
   return watched[0].revents != 0;
 }
 
-void LocalRanks::welcome(const Fd& segment_file, const JobMap& job) {
+void LocalRanks::welcome(const Fd& segment_file, const Fd& bulletin_file, const JobMap& job) {
   const Fd self = own_pidfd();
   checked(self.get(), "open a pidfd");
   const Time deadline = clock_now() + job.join_limit / 2;
   for (Process& process : processes_) {
     const Fd connection = std::move(process.connection);
-    send_parcel(connection, "ok", {segment_file.get(), self.get(), kill_switch_.trigger().get()},
+    send_parcel(connection, "ok",
+                {segment_file.get(), self.get(), kill_switch_.trigger().get(), bulletin_file.get()},
                 deadline);
     std::vector<int> memories;
     for (const Process& neighbour : processes_) {
@@ -92,6 +93,12 @@ void LocalRanks::turn_away(const std::string& reason) {
   for (const Process& process : processes_) {
     if (process.connection) send_parcel(process.connection, reason);
   }
+}
+
+std::vector<pid_t> LocalRanks::pids() const {
+  std::vector<pid_t> all(processes_.size());
+  std::ranges::transform(processes_, all.begin(), pid_of, &Process::pidfd);
+  return all;
 }
 
 int LocalRanks::await_end(const std::stop_token& stop) const {

@@ -14,10 +14,11 @@ class LocalRanks {
   /// Waits for every local rank to connect. Throws, naming those that do not.
   void admit(const Fd& listener, const Segment& segment);
   /// Lets the ranks go on.
-  void welcome(const Fd& segment_file, const JobMap& job);
+  void welcome(const Fd& segment_file, const Fd& bulletin_file, const JobMap& job);
   void turn_away(const std::string& reason);
 
   const std::vector<LocalRank>& ranks() const { return ranks_; }
+  std::vector<pid_t> pids() const;
   /// Returns the first local rank whose process ends, or -1 when asked to stop.
   int await_end(const std::stop_token& stop) const;
 

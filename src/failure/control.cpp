@@ -61,6 +61,10 @@ void Control::receive(Bytes bytes, Duration waited) {
   if (!datagram) return;
   const auto& [header, payload] = *datagram;
   const int sender = header.sender;
+  if (header.kind == Kind::status) {
+    if (passenger_ != nullptr && !agreement_.raised()) passenger_->receive(sender, payload);
+    return;
+  }
   const Time arrived = now_ - waited;
   waited = std::max(waited, Duration{});
   if (header.kind == Kind::heartbeat || header.kind == Kind::alarm) {
@@ -171,6 +175,7 @@ bool Control::finish() {
     settle();
     return !agreement_.has_joined();
   }
+  if (passenger_ != nullptr) passenger_->send(egress_);
   endpoint_.finish(leaving_.has_value());
   if (leaving_) take_leave();
   return false;
@@ -367,6 +372,7 @@ void Control::end(NodeStatus::Ending ending) {
 }
 
 Duration Control::nap() const {
+  if (passenger_ != nullptr && passenger_->awaits_answers()) return {};
   const bool is_calm = !lease_.is_unheard() && !lease_.misses_a_contact();
   return is_calm && !agreement_.raised() && !leaving_ ? kNap : Duration{};
 }

@@ -15,7 +15,18 @@ namespace landfall {
 /// exactly as a Lane is.
 class Control {
  public:
+  /// Shares the socket until the alarm, for datagrams of Kind::status. They prove no life.
+  class Passenger {
+   public:
+    virtual ~Passenger() = default;
+
+    virtual void receive(int sender, Bytes message) = 0;
+    virtual void send(Egress& egress) = 0;
+    virtual bool awaits_answers() const = 0;
+  };
+
   Control(const Node& node, const Uplink& uplink, Time now, std::uint64_t first_number = 0);
+  void carry(Passenger& passenger) { passenger_ = &passenger; }
 
   void begin(Time now);
   /// It arrived `waited` before begin(). That is negative if it came during the pass.
@@ -59,6 +70,7 @@ class Control {
   void end(NodeStatus::Ending ending);
 
   const Node& node_;
+  Passenger* passenger_ = nullptr;
   Limits limits_;
   std::vector<int> contacts_;
   Counts& counts_;

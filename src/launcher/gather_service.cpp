@@ -98,6 +98,8 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     outcome_.note_report(rank, request[4], number(request[2]), number(request[3]));
     if (request[5] == "unheard") outcome_.note_unheard_node();
     if (request[5] == "aborted") outcome_.note_abort();
+  } else if (is_message(request, kBulletinRequest, 1)) {
+    if (attached) bulletins_.add(launch_.layout.node_of(rank), attached);
   } else if (is_message(request, kShortageRequest, 2)) {
     const JobLayout& layout = launch_.layout;
     outcome_.note_shortage(

@@ -11,6 +11,7 @@
 #include "base/time.hpp"
 #include "bootstrap/answer_board.hpp"
 #include "bootstrap/fields.hpp"
+#include "launcher/bulletins.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/outcome.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
@@ -29,6 +30,7 @@ class GatherService {
   int fd() const { return socket_.get(); }
   int ranks_socket() const { return ranks_socket_.get(); }
   int board_fd() const { return board_fd_.get(); }
+  Bulletins& bulletins() { return bulletins_; }
 
   /// Takes in the ranks' requests, and checks the deadline.
   void advance(Time now);
@@ -68,6 +70,7 @@ class GatherService {
   Fd ranks_socket_;
   Fd board_fd_;
   AnswerBoard board_;
+  Bulletins bulletins_;
   std::map<int, std::string> contributions_;  ///< Of the gather under way.
   std::set<int> entering_mpi_;  ///< The ranks that have called MPI_Init, until all have.
   bool is_in_fence_ = false;

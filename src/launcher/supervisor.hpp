@@ -41,6 +41,7 @@ class Supervisor {
   bool is_over() const;
   bool has_started_ranks() const { return started_; }
   Outcome& outcome() { return outcome_; }
+  Bulletins& bulletins() { return gather_.bulletins(); }
 
  private:
   struct Rank {

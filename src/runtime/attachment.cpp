@@ -60,6 +60,8 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
   attachment.memory->open_to_node(*attachment.segment);
   attachment.engine = std::move(answer.fds[1]);
   attachment.kill_switch = std::move(answer.fds[2]);
+  if (place.local == 0) attachment.bulletin = std::move(answer.fds[3]);
+  answer.fds.clear();
   attachment.doorbells = std::make_unique<Doorbells>(attachment.segment->status(), listener,
                                                      attachment.segment->config().job.key);
   attachment.doorbells->listen_as_rank(place.local);

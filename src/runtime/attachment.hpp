@@ -21,6 +21,7 @@ struct Attachment {
   Fd socket;  ///< For the rank's own blocks and votes.
   Fd engine;  ///< A pidfd.
   Fd kill_switch;
+  Fd bulletin;  ///< Until the launcher has it.
   HomeCore home;
 };
 

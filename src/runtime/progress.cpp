@@ -7,6 +7,31 @@ namespace {
 /// beat of its progress thread, and at most this often when it calls.
 constexpr Duration kTendingPeriod = std::chrono::milliseconds(5);
 
+void show(const Step& step, const Membership& team, Time now, OpenStep& shown) {
+  const StepId& id = step.vote().id;
+  shown.context.store(id.context, std::memory_order_relaxed);
+  shown.number.store(id.step, std::memory_order_relaxed);
+  shown.since.store(step.started_at(), std::memory_order_relaxed);
+  shown.operation.store(static_cast<std::uint8_t>(step.vote().arguments.operation),
+                        std::memory_order_relaxed);
+  shown.all_entered.store(step.knows_all_entered(), std::memory_order_relaxed);
+  if (now - step.started_at() < OpenStep::kLasting || shown.members_of.load() == id.context) return;
+  shown.members_of.store(0);
+  for (auto& word : shown.members) word.store(0);
+  for (const int rank : team.members()) shown.members[rank / 64] |= std::uint64_t{1} << rank % 64;
+  shown.members_of.store(id.context);
+}
+
+void show_open_steps(const Steps& steps, Time now, RankActivity& activity) {
+  std::uint32_t count = 0;
+  steps.visit_active([&](const Step& step, const Membership& team) {
+    if (step.state() < Step::State::entered) return true;
+    if (count < activity.open.size()) show(step, team, now, activity.open[count]);
+    return ++count <= activity.open.size();
+  });
+  activity.open_count.store(count, std::memory_order_release);
+}
+
 }  // namespace
 
 Progress::Progress(const Node& node, int local, NodeMemory& memory, Config config)
@@ -55,6 +80,7 @@ bool Progress::advance() {
 void Progress::tend() {
   next_tending_ = now_ + kTendingPeriod;
   steps_.tend(now_);
+  show_open_steps(steps_, now_, queues_.activity);
   PathSilence silence;
   if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})
     silence.keep_longer(now_ - wait.since, wait.node);

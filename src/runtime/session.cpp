@@ -72,6 +72,16 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
     attendant->watch_halt(status().halt);
   memory().on_failure_to_view([this](const Error& error) { driver_.raise_alarm(error.what()); });
   memory().check_with([this] { check_not_failed(); });
+  if (const Fd bulletin = std::move(attachment_.bulletin)) {
+    halt_reporter_.send_bulletin(bulletin.get());
+    timeline_.speak_for(*attachment_.segment);
+  }
+}
+
+void Session::show_checkpoint(std::uint64_t step) const {
+  LastCheckpoint& shown = attachment_.segment->status().checkpoint;
+  shown.step.store(step);
+  shown.at.store(clock_now());
 }
 
 std::vector<const Counts*> Session::node_counts() const {
@@ -90,6 +100,7 @@ void Session::check_not_forked() const {
 
 void Session::set_waiting_hook(std::function<void()> hook) {
   const std::scoped_lock lock(driver_.mutex());
+  if (hook) queues_.activity.may_wait_elsewhere.store(true);
   waiting_hook_ = std::move(hook);
 }
 

@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "base/scope_exit.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "runtime/activity_log.hpp"
 #include "runtime/checkpoint_hooks.hpp"
 #include "runtime/progress_thread.hpp"
 #include "runtime/timeline.hpp"
@@ -43,6 +44,7 @@ class Session {
     OneSided& one_sided() const { return session_.driver_.progress().one_sided(); }
     Steps& steps() const { return session_.driver_.progress().steps(); }
     Timeline& timeline() const { return session_.timeline_; }
+    ActivityLog& activity() const { return session_.activity_; }
     StepReport& last_step() const { return session_.last_step_; }
 
     /// For a wait that may end without a bell.
@@ -74,6 +76,7 @@ class Session {
       const Timeline::Waiting waiting(timeline());
       RankDriver::Waiter waiter(session_.driver_, lock_);
       Time now = clock_now();
+      const ActivityLog::Waiting counted(activity(), now);
       hook_due_ = now + kHookPeriod;
       for (Time look_due = now + kLookPeriod; !test(std::ref(done), waiter); now = clock_now()) {
         if (now >= look_due) {
@@ -156,6 +159,8 @@ class Session {
   std::vector<const Counts*> node_counts() const;
   RankQueues& queues() const { return queues_; }
   const Timeline& timeline() const { return timeline_; }
+  /// For `landfall status`.
+  void show_checkpoint(std::uint64_t step) const;
 
   bool has_reported() const { return reported_; }
   void report_leaving() const { bootstrap_->left(); }
@@ -194,6 +199,7 @@ class Session {
   Attachment attachment_;
   std::unique_ptr<Bootstrap> bootstrap_;
   RankQueues& queues_;
+  ActivityLog activity_{queues_.activity};
 
   RankDriver driver_;
   StepReport last_step_;

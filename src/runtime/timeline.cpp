@@ -6,11 +6,13 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "status/links.hpp"
 
 namespace landfall {
 namespace {
 
 constexpr int kMostTracks = 64;
+constexpr Duration kLinksPeriod = std::chrono::seconds(1);
 
 Duration thread_cpu_time() {
   timespec used{};
@@ -37,6 +39,25 @@ Duration take_work() {
   return std::max(used - std::exchange(other_waits, {}), Duration::zero());
 }
 
+/// Each has the totals since start-up, so that a reader needs only the last.
+std::string links_event(const Segment& segment, Time start, Time now) {
+  const EngineConfig& config = segment.config();
+  std::vector<std::string> links;
+  for (const LinkReport& link :
+       LinkSample(config.job, segment.status().link_counts, now).since({config.job, start})) {
+    links.push_back(fmt::format(
+        R"({{"rail":{},"to":{},"peers":{},"sent":{},"received":{},"wait":{},"loss":{}}})",
+        link.rail, link.peer, link.peers, link.sent, link.received, link.wait, link.loss));
+  }
+  const NodeNames names = names_of(config, config.node);
+  return fmt::format(
+      ",\n"
+      R"({{"ph":"M","name":"links","pid":{},"args":{{"host":"{}","cards":["{}"],)"
+      R"("may_wait_elsewhere":{},"links":[{}]}}}})",
+      config.node + 1, names.host, fmt::join(names.cards, R"(",")"),
+      segment.queues(0).activity.may_wait_elsewhere.load(), fmt::join(links, ","));
+}
+
 }  // namespace
 
 Timeline::Waiting::Waiting(const Timeline& timeline)
@@ -61,6 +82,11 @@ Timeline::Timeline(int rank, int ranks)
 
 void Timeline::open(const std::string& path, int restarts, std::uint64_t job_id) {
   if (!path.empty()) file_.emplace(path, restarts, job_id, rank_);
+}
+
+void Timeline::speak_for(const Segment& node) {
+  node_ = &node;
+  joined_at_ = clock_now();
 }
 
 void Timeline::begin_wait() const {
@@ -106,6 +132,11 @@ void Timeline::record(int node, std::uint64_t context, Operation operation, Time
                    length.count() / 1000, context, report.step, report.last_rank,
                    work.count() / 1000, blocked.count() / 1000);
     at += length;
+  }
+  if (node_ != nullptr && (end >= links_due_ || operation == Operation::leave)) {
+    events += links_event(*node_, joined_at_, end);
+    // Sooner at first, or a short job that fails would show only its start-up.
+    links_due_ = end + std::min(kLinksPeriod, end - joined_at_);
   }
   file_->append(events);
   has_recorded = true;

@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "runtime/timeline_file.hpp"
+#include "shm/segment.hpp"
 #include "shm/vote_header.hpp"
 
 namespace landfall {
@@ -30,6 +31,8 @@ class Timeline {
   Timeline(int rank, int ranks);
   /// Does nothing if `path` is empty. Every rank opens its own before any records a step.
   void open(const std::string& path, int restarts, std::uint64_t job_id);
+  /// One rank of each node also records the node's links, now and then.
+  void speak_for(const Segment& node);
 
   /// The calling thread is about to wait for a step, until record().
   void begin_wait() const;
@@ -44,6 +47,9 @@ class Timeline {
 
  private:
   std::optional<TimelineFile> file_;
+  const Segment* node_ = nullptr;
+  Time joined_at_;
+  Time links_due_;
   int rank_;
   int ranks_;
   Duration to_wall_clock_;

@@ -114,12 +114,16 @@ Fd peer_pidfd(const Fd& socket) {
   return pidfd;
 }
 
-Duration cpu_time_of(const Fd& pidfd) {
+pid_t pid_of(const Fd& pidfd) {
   std::ifstream info("/proc/self/fdinfo/" + std::to_string(pidfd.get()));
   pid_t pid = 0;
   for (std::string word; info >> word;) {
     if (word == "Pid:") info >> pid;
   }
+  return std::max(pid, 0);
+}
+
+Duration cpu_time_of_process(pid_t pid) {
   clockid_t clock{};
   timespec used{};
   if (pid > 0 && clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &used);

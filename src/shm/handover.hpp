@@ -13,7 +13,7 @@ namespace landfall {
 // How a rank and its engine swap descriptors at start-up, over a local socket.
 //   rank to engine: its local index as text; its memory, and its pidfd if it has one. If the text
 //                   ends in kWithProcessMemory, a descriptor for a ProcessMemory comes last.
-//   engine to rank: "ok"; the segment, its pidfd, and the eventfds of control and the rank's lane
+//   engine to rank: "ok"; the segment, its pidfd, its kill switch and its Bulletin,
 //                   then "ok" and the memories of all local ranks, in as many parcels as it takes
 // An engine that cannot start answers with the reason instead. A rank that has itself waited for
 // half the job's join_limit shuts its sending side, and so lets the engine give up on the others.
@@ -52,7 +52,10 @@ Fd pidfd_of(pid_t pid);
 Fd own_pidfd();
 /// The same for the socket's peer.
 Fd peer_pidfd(const Fd& socket);
+/// As /proc numbers it. 0 if it has ended, or this process cannot see it.
+pid_t pid_of(const Fd& pidfd);
 /// Of all the process's threads. Zero if it has ended, or this process cannot see it.
-Duration cpu_time_of(const Fd& pidfd);
+Duration cpu_time_of_process(pid_t pid);
+inline Duration cpu_time_of(const Fd& pidfd) { return cpu_time_of_process(pid_of(pidfd)); }
 
 }  // namespace landfall

@@ -24,7 +24,7 @@ struct LinkTotals {
   Number received_bytes{};
   Number datagrams{};
   Number lost{};
-  /// How many timed datagrams waited for how long on their way to the other node.
+  /// How many bursts of datagrams waited for how long on their way to the other node.
   std::array<Number, kWaitClasses> waits{};
 
   /// Calls `use` with each number, and the same one of `other`.
@@ -49,18 +49,20 @@ class LinkMeter {
     recent_.resize(static_cast<std::size_t>(std::max(job.rails, 1)) * job.nodes);
   }
 
-  void on_send(int node, int rail, std::size_t bytes, std::size_t datagrams = 1) {
-    Totals& link = of(node, rail);
+  void on_send(int node, int rail, std::size_t bytes) {
+    Recent& link = of(node, rail);
     link.sent_bytes += bytes;
-    link.datagrams += datagrams;
+    ++link.datagrams;
+    if (link.timed != 0 && (bytes >= kLargeDatagram || link.timed >= kMostTimed)) link.end_burst();
   }
   void on_receive(int node, int rail, std::size_t bytes) { of(node, rail).received_bytes += bytes; }
   /// `rail` is the one that lost the datagram, whichever takes it next.
   void on_loss(int node, int rail) { ++of(node, rail).lost; }
   /// A datagram to `node` took so much longer than the fastest on that rail.
   void on_queueing(int node, int rail, Duration wait) {
-    const std::size_t width = std::bit_width(static_cast<std::uint64_t>(wait / Totals::kWaitUnit));
-    ++of(node, rail).waits[std::min(width, Totals::kWaitClasses - 1)];
+    Recent& link = of(node, rail);
+    ++link.timed;
+    link.longest = std::max(link.longest, static_cast<std::uint32_t>(wait / Recent::kWaitUnit));
   }
 
   /// Call in each pass.
@@ -78,17 +80,30 @@ class LinkMeter {
 
  private:
   /// No socket moves 4 GB in a period.
-  using Totals = LinkTotals<std::uint32_t>;
+  struct Recent : LinkTotals<std::uint32_t> {
+    /// Only its longest wait counts. The votes that follow a burst find the queue empty, and would
+    /// outnumber its blocks.
+    void end_burst() {
+      ++waits[std::min<std::size_t>(std::bit_width(longest), kWaitClasses - 1)];
+      timed = longest = 0;
+    }
+
+    std::uint32_t timed = 0;
+    std::uint32_t longest = 0;
+  };
+
+  static constexpr std::size_t kLargeDatagram = 512;
+  static constexpr std::uint32_t kMostTimed = 16;
   static constexpr Duration kPeriod = std::chrono::milliseconds(100);
 
-  Totals& of(int node, int rail) {
+  Recent& of(int node, int rail) {
     has_news_ = true;
     return recent_[rail * nodes_ + node];
   }
 
   LinkCounts& shared_;
   std::size_t nodes_;
-  std::vector<Totals> recent_;
+  std::vector<Recent> recent_;
   Time due_;
   bool has_news_ = false;
 };

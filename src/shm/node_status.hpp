@@ -148,6 +148,7 @@ struct NodeStatus {
   /// Until when the network profile's rate limit holds the node's link.
   alignas(kCacheLine) std::atomic<Time> uplink_busy_until;
   alignas(kCacheLine) LinkCounts link_counts;
+  LastCheckpoint checkpoint;
 };
 
 }  // namespace landfall

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/remote_access.hpp"
+#include "shm/activity.hpp"
 #include "shm/bell.hpp"
 #include "shm/block_orders.hpp"
 #include "shm/completion_queue.hpp"
@@ -89,6 +90,7 @@ struct RankQueues {
   VoteLog tellers_log;  ///< Of the ballots that it has handed to the Teller, which writes it.
   RowMaps row_maps;
   CopyRequest copy_request;
+  RankActivity activity;
 
   /// For a request that is not in place.
   std::span<std::byte> data_of(WorkRequest& request) {
