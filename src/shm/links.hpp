@@ -144,6 +144,8 @@ struct alignas(kCacheLine) LinkEvidence {
     Relaxed<std::uint32_t> lost;
     Relaxed<Time> trial_at;  ///< When a link that gets no data is next tried.
     Relaxed<Duration> trial_gap;
+    Relaxed<int> trial_length;  ///< In trains of padding, or 0 if none is under way.
+    Relaxed<int> trial_left;
   };
 
   /// See SpeedMeter.

@@ -90,12 +90,13 @@ void Connection::send_small_probe() {
 void Connection::scout() {
   const bool were_queued =
       socket_.may_race && path().queueing() > kStandingQueue && socket_.egress.pacer().rate() == 0;
-  const auto [padding, seeks_route, routes] =
-      routes_.scout(were_queued, socket_.races, socket_.now);
+  const auto [trial, padding, routes] = routes_.scout(were_queued, socket_.races, socket_.now);
   if (routes.empty()) return;
-  if (padding == 0)
-    return send_probe(Path::Probe::small, routes, seeks_route ? kSeeksRoute | kHearsNothing : 0);
-  Header header{.kind = Kind::probe, .flags = kOnlyPads | kEndsPut};
+  if (!trial) return send_probe(Path::Probe::small, routes);
+  if (trial == RailBalancer::Trial::probe)
+    return send_probe(Path::Probe::small, routes, kSeeksRoute | kHearsNothing);
+  Header header{.kind = Kind::probe, .flags = kOnlyPads};
+  if (trial == RailBalancer::Trial::last_padding) header.flags |= kEndsPut;
   header.feedback.set_route(routes[0]);
   socket_.egress.send_run(peer(), header, Bytes(kZeroes).first(std::min(padding, kZeroes.size())),
                           socket_.egress.max_payload(peer()));

@@ -25,7 +25,9 @@ constexpr float kTellingLossRatio = 4;
 /// A link that is back so soon has only given its answer after another's.
 constexpr Duration kBriefOutage = milliseconds(20);
 constexpr Duration kShortestTrialGap = milliseconds(250);
-constexpr Duration kLongestTrialGap = milliseconds(2000);
+constexpr Duration kLongestTrialGap = milliseconds(4000);
+/// In trains, each beside one of data. They are more than the burst that a shaped link passes.
+constexpr int kLongTrial = 48;
 
 }  // namespace
 
@@ -102,16 +104,31 @@ void RailBalancer::on_report(const SpeedReport& report, Time now) {
   if (fastest == 0) return;
   for (int rail = 0; rail < rails_; ++rail) {
     if (!report.is_fresh(rail)) continue;
-    const float due = report.speeds[rail] / fastest;
-    const float share = std::min(
-        due < kAlike ? std::max(due - kCaution, 0.0F) : due,
-        std::max(std::max(all[rail], link(rail).share()) * kMostGrowth, Link::kLeastShare));
-    link(rail).set_share(share);
-    if (share < Link::kLeastShare) continue;
-    evidence_.outward[rail].trial_at.set(now + kShortestTrialGap);
-    if (share > 2 * Link::kLeastShare) evidence_.outward[rail].trial_gap.set({});
+    const float speed = report.speeds[rail] / fastest;
+    const float due = speed < kAlike ? std::max(speed - kCaution, 0.0F) : speed;
+    const float share = std::max(all[rail], link(rail).share());
+    if (share < Link::kLeastShare) {
+      judge_trial(rail, due, report.ends_trial(rail), now);
+      continue;
+    }
+    link(rail).set_share(std::min(due, share * kMostGrowth));
+    LinkEvidence::Outward& own = evidence_.outward[rail];
+    if (share >= kAlike) own.trial_gap.set({});
+    own.trial_at.set(now + std::max(own.trial_gap.get(), kShortestTrialGap));
   }
   set_shares(weights());
+}
+
+/// One train finds out most slow links, and costs them little. A shaped one takes a long trial.
+void RailBalancer::judge_trial(int rail, float due, bool has_ended, Time now) {
+  LinkEvidence::Outward& own = evidence_.outward[rail];
+  const bool passes = due >= Link::kLeastShare;
+  if (passes && !has_ended) return;
+  if (passes && own.trial_length.get() == kLongTrial) link(rail).set_share(Link::kLeastShare);
+  const int next = passes && own.trial_length.get() == 1 ? kLongTrial : 0;
+  own.trial_length.set(next);
+  own.trial_left.set(next);
+  own.trial_at.set(now + std::max(own.trial_gap.get(), kShortestTrialGap));
 }
 
 void RailBalancer::on_loss(int rail, Time sent, Time now) {
@@ -151,17 +168,23 @@ void RailBalancer::on_return(int rail, Time sent, Time now) {
   set_shares(weights());
 }
 
-std::optional<int> RailBalancer::take_trial(bool has_data, Time now) {
+std::optional<RailBalancer::Trial> RailBalancer::take_trial(bool has_data, Time now) {
   for (int rail = 0; rail < rails_; ++rail) {
     const bool is_down = link(rail).state() == LinkState::down;
     if (!is_down && (!has_data || link(rail).share() >= kAlike)) continue;
     LinkEvidence::Outward& own = evidence_.outward[rail];
+    if (const int left = own.trial_left.get(); left > 0 && !is_down) {
+      own.trial_left.set(left - 1);
+      own.trial_at.set(now + own.trial_gap.get());
+      return Trial{rail, left == 1 ? Trial::last_padding : Trial::padding};
+    }
     if (now < own.trial_at.get()) continue;
     // Padding costs a slow link much time, and a probe costs a dead one nothing.
     own.trial_gap.set(std::clamp(is_down ? Duration{} : 2 * own.trial_gap.get(), kShortestTrialGap,
                                  kLongestTrialGap));
     own.trial_at.set(now + own.trial_gap.get());
-    return rail;
+    own.trial_length.set(is_down ? 0 : 1);
+    return Trial{rail, is_down ? Trial::probe : Trial::last_padding};
   }
   return std::nullopt;
 }

@@ -9,6 +9,13 @@ namespace landfall {
 /// those shares together with the node's other sockets. See journal/several-cards.md.
 class RailBalancer {
  public:
+  struct Trial {
+    enum Kind { probe, padding, last_padding };
+
+    int rail;
+    Kind kind;
+  };
+
   /// Sockets should differ in their `first` rail, or all would send their first train on one.
   RailBalancer(Links& links, LinkEvidence& evidence, int rails, int first);
 
@@ -36,12 +43,13 @@ class RailBalancer {
 
   /// A rail that carries nothing, if this socket should try it now.
   /// Its speed matters only if the socket `has_data`.
-  std::optional<int> take_trial(bool has_data, Time now);
+  std::optional<Trial> take_trial(bool has_data, Time now);
 
  private:
   using Weights = std::array<float, kMaxRails>;
 
   Weights weights() const;
+  void judge_trial(int rail, float due, bool has_ended, Time now);
   void set_shares(const Weights& weights);
 
   Links& links_;

@@ -33,9 +33,10 @@ Route Routes::deal(std::uint64_t bytes, std::uint64_t more, Time now) {
   const bool is_small = bytes < kLeastDealt;
   if (now != train_.at || (!is_small && train_.bytes + bytes > kTrainBytes)) {
     if (is_small) return on_rail(balancer_.preferred());
-    train_ = {now, 0, balancer_.deal(bytes, more)};
+    train_ = {now, 0, balancer_.deal(bytes, more), now == train_.at ? train_.largest : 0};
   }
   train_.bytes += bytes;
+  train_.largest = std::max(train_.largest, train_.bytes);
   return on_rail(train_.rail);
 }
 
@@ -73,22 +74,18 @@ std::vector<Route> Routes::for_probe(bool is_long_silent, Time now) {
 }
 
 /// A socket that has found a rail down tries it at once, since only its own flow may be dead.
-std::optional<int> Routes::take_trial(Time now) {
+std::optional<RailBalancer::Trial> Routes::take_trial(Time now) {
   if (rails() == 1) return std::nullopt;
-  return failed_rail_ ? std::exchange(failed_rail_, {})
-                      : balancer_.take_trial(train_.at == now, now);
+  if (const std::optional<int> rail = std::exchange(failed_rail_, std::nullopt))
+    return {{*rail, RailBalancer::Trial::probe}};
+  return balancer_.take_trial(train_.at == now, now);
 }
 
 Routes::Scouting Routes::scout(bool were_queued, RaceBudget& budget, Time now) {
   Scouting scouting;
-  if (const std::optional<int> rail = take_trial(now)) {
-    scouting.routes = {on_rail(*rail)};
-    scouting.seeks_route = balancer_.link(*rail).state() == LinkState::down;
-    if (!scouting.seeks_route) {
-      scouting.padding = train_.bytes;
-    } else {
-      add_spares(*rail, scouting.routes);
-    }
+  if (const std::optional<RailBalancer::Trial> trial = take_trial(now)) {
+    scouting = {trial->kind, train_.largest, {on_rail(trial->rail)}};
+    if (trial->kind == RailBalancer::Trial::probe) add_spares(trial->rail, scouting.routes);
   } else if (were_queued && flows_ > 1 && !is_racing(now) && budget.take(now)) {
     const Race last = race_ ? *race_ : Race{};
     const int raced = last.winners != 0 ? last.rail : train_.rail;

@@ -42,8 +42,8 @@ class Routes {
 
   /// Probes that nothing waits for.
   struct Scouting {
-    std::uint64_t padding = 0;  ///< If not 0, so many bytes of it go in place of a probe.
-    bool seeks_route = false;
+    std::optional<RailBalancer::Trial::Kind> trial;  ///< Empty in a race.
+    std::uint64_t padding = 0;                       ///< In bytes.
     std::vector<Route> routes;
   };
 
@@ -111,7 +111,7 @@ class Routes {
 
   Route deal(std::uint64_t bytes, std::uint64_t more, Time now);
   Route next_spare(int rail);
-  std::optional<int> take_trial(Time now);
+  std::optional<RailBalancer::Trial> take_trial(Time now);
   void find_silent_routes(const Echo& echo, Duration round_trip);
   bool is_racing(Time now) const;
   void judge_race(const Echo& echo, Duration queueing, Time now);
@@ -123,7 +123,8 @@ class Routes {
     Time at;
     std::uint64_t bytes = 0;
     int rail = 0;
-  } train_;  ///< The last one.
+    std::uint64_t largest = 0;  ///< Of those that left then.
+  } train_;                     ///< The last one.
   std::optional<int> failed_rail_;
   std::unique_ptr<Race> race_;
 };

@@ -59,7 +59,7 @@ void SpeedMeter::count_batch() {
     return;
 
   evidence.reported_at.set(now);
-  SpeedReport report;
+  SpeedReport report{.tried_rails = batch_.ends_trial ? 1U << batch_.rail : 0};
   for (int rail = 0; rail < kMaxRails; ++rail) {
     LinkEvidence::Inward& each = evidence.inward[rail];
     report.speeds[rail] = each.bytes.get() / (each.busy.get() + 1);

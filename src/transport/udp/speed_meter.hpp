@@ -7,9 +7,12 @@ namespace landfall {
 /// What a node tells another of the links from there. An acknowledgment has it as its address.
 struct SpeedReport {
   std::array<float, kMaxRails> speeds = {};  ///< In bytes a nanosecond.
-  std::uint64_t fresh_rails = 0;  ///< A bit for each that has carried data since the last.
+  // A bit for each rail.
+  std::uint32_t fresh_rails = 0;  ///< It has carried something since the last report.
+  std::uint32_t tried_rails = 0;  ///< The last padding of a trial has just come by it.
 
   bool is_fresh(int rail) const { return (fresh_rails >> rail & 1) != 0; }
+  bool ends_trial(int rail) const { return (tried_rails >> rail & 1) != 0; }
 };
 
 /// Measures the links from other nodes, together with the node's other sockets. A link's speed is
