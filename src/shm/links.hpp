@@ -160,7 +160,6 @@ struct alignas(kCacheLine) LinkEvidence {
 
   ShortestWay way_out;
   Relaxed<Time> losses_since;
-  Relaxed<Time> flow_moved_at;
   std::array<Outward, kMaxRails> outward;
   alignas(kCacheLine) ShortestWay way_in;
   Relaxed<Time> reported_at;

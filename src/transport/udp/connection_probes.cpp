@@ -66,7 +66,8 @@ void Connection::probe_if_due() {
   const Path::Probe probe = take_probe();
   if (probe == Path::Probe::none) return;
   const std::vector<Route> routes = routes_.for_probe(probe == Path::Probe::full, socket_.now);
-  send_probe(probe, routes, std::ssize(routes) > routes_.rails() ? kSeeksRoute | kHearsNothing : 0);
+  send_probe(probe, routes,
+             probe == Path::Probe::full && routes_.has_spares() ? kSeeksRoute | kHearsNothing : 0);
 }
 
 void Connection::on_black_hole(const BlackHole& hole) {

@@ -288,13 +288,13 @@ class Outbox {
         is_again |= entry.resent;
       } else if (limit < echo &&
                  echo - limit > routes_.patience(entry.route, echoed, path_.round_trip())) {
-        routes_.on_overtaken(entry.route, entry.sent, echo);
+        routes_.on_overtaken(entry.route, echoed, entry.sent, echo);
         shorten(i, 1).was_overtaken = true;
         // What a second route loses too may be too large for all.
         entry.resent ? on_loss(i, now) : declare_lost(i);
         is_again |= entry.resent;
       } else if (first_ + i < highest_arrived_ && !entry.resent) {
-        if (last.route == entry.route && (routes_.rails() == 1 || entry.sent <= last.sent))
+        if (last.route == entry.route && (routes_.has_one_route() || entry.sent <= last.sent))
           suspect = std::min(suspect, entry.sent);
       } else if (!entry.resent && limit >= echo) {
         break;  // All later ones were sent later still.

@@ -12,6 +12,8 @@ constexpr std::uint64_t kLeastDealt = 1024;
 constexpr Duration kLeastPatience = milliseconds(50);
 /// Where a tenth is lost each way, so many probes in a row get no answer once in 4,000 times.
 constexpr int kTellingSilentProbes = 5;
+/// Paths of equal load differ by chance, but not in so many races running.
+constexpr int kTellingWins = 6;
 /// With one of two paths dead, seven tries in eight then find the other.
 constexpr int kSparesAtOnce = 3;
 /// A piece that is lost more often tries every rail, since only one that is set aside may pass it.
@@ -33,11 +35,24 @@ Route Routes::deal(std::uint64_t bytes, std::uint64_t more, Time now) {
   const bool is_small = bytes < kLeastDealt;
   if (now != train_.at || (!is_small && train_.bytes + bytes > kTrainBytes)) {
     if (is_small) return on_rail(balancer_.preferred());
-    train_ = {now, 0, balancer_.deal(bytes, more), now == train_.at ? train_.largest : 0};
+    Route route = on_rail(rails() == 1 ? 0 : balancer_.deal(bytes, more));
+    if (const Rail& own = rails_[route.rail]; own.partner && own.partners_lead < 0)
+      route.flow = *own.partner;
+    train_ = {now, 0, route, now == train_.at ? train_.largest : 0};
   }
   train_.bytes += bytes;
   train_.largest = std::max(train_.largest, train_.bytes);
-  return on_rail(train_.rail);
+  if (Rail& own = rails_[train_.route.rail]; own.partner)
+    own.partners_lead +=
+        static_cast<std::int64_t>(bytes) * (train_.route.flow == own.flow ? -1 : 1);
+  return train_.route;
+}
+
+void Routes::keep_to(Route route) {
+  Rail& own = rails_[route.rail];
+  own.flow = route.flow;
+  own.partner.reset();
+  own.partners_wins = own.unanswered = 0;
 }
 
 Route Routes::for_resend(Route last, int times) const {
@@ -68,6 +83,7 @@ std::vector<Route> Routes::for_probe(bool is_long_silent, Time now) {
     if (own.unanswered++ == 0) own.first_asked = now;
     own.last_asked = now;
     routes.push_back(on_rail(rail));
+    if (own.partner) routes.push_back({routes.back().rail, *own.partner});
   }
   for (int rail = 0; rail < rails() && is_long_silent; ++rail) add_spares(rail, routes);
   return routes;
@@ -87,10 +103,8 @@ Routes::Scouting Routes::scout(bool were_queued, RaceBudget& budget, Time now) {
     scouting = {trial->kind, train_.largest, {on_rail(trial->rail)}};
     if (trial->kind == RailBalancer::Trial::probe) add_spares(trial->rail, scouting.routes);
   } else if (were_queued && flows_ > 1 && !is_racing(now) && budget.take(now)) {
-    const Race last = race_ ? *race_ : Race{};
-    const int raced = last.winners != 0 ? last.rail : train_.rail;
-    race_ = std::make_unique<Race>(
-        Race{.began = now, .last_began = last.began, .rail = raced, .last_winners = last.winners});
+    const int raced = train_.route.rail;
+    race_ = std::make_unique<Race>(Race{now, raced});
     // The flow in use goes first, so that no other wins where all share one queue.
     scouting.routes = {on_rail(raced)};
     while (std::ssize(scouting.routes) < flows_) scouting.routes.push_back(next_spare(raced));
@@ -103,7 +117,7 @@ void Routes::on_echo(const Echo& echo, Duration round_trip, Time now) {
   Link& link = balancer_.link(rail);
   if (link.state() == LinkState::down) {
     balancer_.on_return(rail, echo.sent + 2 * kStampError, now);
-    if (link.state() != LinkState::down) rails_[rail].flow = echo.route.flow;
+    if (link.state() != LinkState::down && !uses(echo.route)) keep_to(echo.route);
   }
   find_silent_routes(echo, round_trip);
   const bool may_race = race_ && now - race_->began < kLongestRace;
@@ -114,7 +128,7 @@ void Routes::on_echo(const Echo& echo, Duration round_trip, Time now) {
     rails_[rail].delay_shown_at = now;
     link.on_delay(queueing);
   }
-  if (may_race) judge_race(echo, queueing, now);
+  if (may_race) judge_race(echo, queueing);
 }
 
 /// Silence counts against a route only once the peer has answered on another.
@@ -125,9 +139,7 @@ void Routes::find_silent_routes(const Echo& echo, Duration round_trip) {
     if (own.unanswered == 0 || echo.sent + kStampError < own.last_asked) continue;
     if (rail == echo.route.rail) {
       // Where both flows work, the one in use was asked and is answered first.
-      if (!is_same(echo.sent, own.last_asked)) continue;
-      own.flow = echo.route.flow;
-      own.unanswered = 0;
+      if (is_same(echo.sent, own.last_asked) && !uses(echo.route)) keep_to(echo.route);
     } else if (own.unanswered >= kTellingSilentProbes &&
                own.last_asked - own.first_asked > kLeastPatience + 2 * round_trip) {
       if (balancer_.link(rail).on_failure(own.last_asked)) failed_rail_ = rail;
@@ -136,40 +148,53 @@ void Routes::find_silent_routes(const Echo& echo, Duration round_trip) {
 }
 
 bool Routes::is_racing(Time now) const {
-  return race_ && now - race_->began < kLongestRace && !race_->queueing[rails_[race_->rail].flow];
+  if (!race_ || race_->is_judged || now - race_->began >= kLongestRace) return false;
+  const Rail& own = rails_[race_->rail];
+  return own.partner || !race_->queueing[own.flow];
 }
 
-/// A flow must win twice running, since a queue may be empty only because its sender is late.
-void Routes::judge_race(const Echo& echo, Duration queueing, Time now) {
+/// A winner only becomes the partner. Flows that collide all see the same empty path, and would
+/// collide there again if they moved.
+void Routes::judge_race(const Echo& echo, Duration queueing) {
   Race& race = *race_;
   std::optional<Duration>& result = race.queueing[echo.route.flow];
   if (echo.route.rail != race.rail || echo.sent + kStampError < race.began || result) return;
   result = queueing;
-  const std::optional<Duration> own = race.queueing[rails_[race.rail].flow];
-  for (int flow = 0; own && flow < flows_; ++flow) {
-    const std::optional<Duration> other = race.queueing[flow];
-    if (!other || 2 * *other + kStandingQueue > *own) continue;
-    race.winners |= 1U << flow;
-    // Flows that collide all see the same empty link, and only one of them must move there.
-    Relaxed<Time>& moved_at = balancer_.evidence().flow_moved_at;
-    if ((race.last_winners >> flow & 1) == 0 || moved_at.get() >= race.last_began) continue;
-    moved_at.set(now);
-    rails_[race.rail].flow = static_cast<std::uint8_t>(flow);
-    return race_.reset();
+  if (race.is_judged) return;
+  const auto beats = [&](int flow, int other) {
+    const std::optional<Duration> own = race.queueing[flow];
+    const std::optional<Duration> longer = race.queueing[other];
+    return own && longer && 2 * *own + kStandingQueue < *longer;
+  };
+  Rail& own = rails_[race.rail];
+  if (!own.partner) {
+    for (std::uint8_t flow = 0; flow < kMaxFlows && !own.partner; ++flow) {
+      if (beats(flow, own.flow)) own.partner = flow;
+    }
+    race.is_judged = own.partner.has_value();
+  } else if (const std::uint8_t partner = *own.partner;
+             race.queueing[own.flow] && race.queueing[partner]) {
+    race.is_judged = true;
+    int& wins = own.partners_wins;
+    wins = beats(partner, own.flow)   ? std::max(wins, 0) + 1
+           : beats(own.flow, partner) ? std::min(wins, 0) - 1
+                                      : 0;
+    if (std::abs(wins) == kTellingWins) keep_to({echo.route.rail, wins > 0 ? partner : own.flow});
   }
 }
 
 Duration Routes::patience(Route route, Route other, Duration round_trip) const {
   // A probe on a spare flow may well pass a long queue.
-  if (route.rail == other.rail && route == on_rail(route.rail)) return Duration::max();
+  if (route.rail == other.rail && uses(route) && !uses(other)) return Duration::max();
   const Link& link = balancer_.link(route.rail);
   if (link.state() == LinkState::down) return {};
   return kLeastPatience + 2 * std::max(round_trip, std::min(link.delay(), kLongQueue));
 }
 
-void Routes::on_overtaken(Route route, Time sent, Time passed) {
-  if (route == on_rail(route.rail) && balancer_.on_overtaken(route.rail, sent, passed))
-    failed_rail_ = route.rail;
+void Routes::on_overtaken(Route route, Route other, Time sent, Time passed) {
+  if (!uses(route)) return;
+  if (route.rail == other.rail) return keep_to(other);
+  if (balancer_.on_overtaken(route.rail, sent, passed)) failed_rail_ = route.rail;
 }
 
 }  // namespace landfall

@@ -30,7 +30,7 @@ class RaceBudget {
 /// and says where to send probes. It does no I/O. See journal/several-cards.md.
 ///
 /// The state of a rail is shared by the node's sockets. On each rail a socket keeps to one flow,
-/// until that falls silent or another proves to have a much shorter queue.
+/// until that falls silent. If another proves to have a much shorter queue, the two take turns.
 class Routes {
  public:
   /// The peer has seen a datagram.
@@ -51,11 +51,16 @@ class Routes {
 
   int rails() const { return balancer_.rails(); }
   Route on_rail(int rail) const { return {static_cast<std::uint8_t>(rail), rails_[rail].flow}; }
+  bool uses(Route route) const {
+    return route == on_rail(route.rail) || route.flow == rails_[route.rail].partner;
+  }
+  bool has_one_route() const { return rails() == 1 && !rails_[0].partner; }
+  bool has_spares() const { return flows_ > 1; }
 
   /// For new pieces of so many `bytes`, headers included. What fits one train gets one route.
   /// The socket has `more` to send after them.
   Route for_pieces(std::uint64_t bytes, std::uint64_t more, Time now) {
-    return rails() == 1 ? on_rail(0) : deal(bytes, more, now);
+    return has_one_route() ? on_rail(0) : deal(bytes, more, now);
   }
   /// For a piece that has been resent so many `times` before, and is now lost on `last`.
   Route for_resend(Route last, int times) const;
@@ -63,7 +68,7 @@ class Routes {
   Route for_ack(Route echoed) const {
     return on_rail(balancer_.carries(echoed.rail) ? echoed.rail : balancer_.preferred());
   }
-  /// For a probe to a peer that is overdue. The first rails() are the routes in use.
+  /// For a probe to a peer that is overdue.
   std::vector<Route> for_probe(bool is_long_silent, Time now);
   /// Adds a few of the flows that `rail` does not use, and others the next time.
   void add_spares(int rail, std::vector<Route>& routes);
@@ -87,26 +92,27 @@ class Routes {
   /// How far a datagram on `other` may overtake a piece on `route`, before that is sent again.
   Duration patience(Route route, Route other, Duration round_trip) const;
   /// One that left at `passed` has done so.
-  void on_overtaken(Route route, Time sent, Time passed);
+  void on_overtaken(Route route, Route other, Time sent, Time passed);
 
  private:
   struct Rail {
     std::uint8_t flow = 0;
-    std::uint8_t spare = 0;  ///< The flow that was last tried in its place.
-    int unanswered = 0;      ///< Probes in a row, of which
-    Time first_asked;        ///< the first
-    Time last_asked;         ///< and the last left then.
+    std::optional<std::uint8_t> partner;  ///< It takes every other train.
+    std::int64_t partners_lead = 0;       ///< In bytes.
+    int partners_wins = 0;                ///< Races in a row. Lost ones count negative.
+    std::uint8_t spare = 0;               ///< The flow that was last tried in its place.
+    int unanswered = 0;                   ///< Probes in a row, of which
+    Time first_asked;                     ///< the first
+    Time last_asked;                      ///< and the last left then.
     Time delay_shown_at;
   };
 
   /// One probe on each flow of a rail, all at once.
   struct Race {
     Time began;
-    Time last_began;  ///< Of the race before.
     int rail = 0;
     std::array<std::optional<Duration>, kMaxFlows> queueing = {};
-    unsigned winners = 0;  ///< A bit for each flow.
-    unsigned last_winners = 0;
+    bool is_judged = false;
   };
 
   Route deal(std::uint64_t bytes, std::uint64_t more, Time now);
@@ -114,7 +120,8 @@ class Routes {
   std::optional<RailBalancer::Trial> take_trial(Time now);
   void find_silent_routes(const Echo& echo, Duration round_trip);
   bool is_racing(Time now) const;
-  void judge_race(const Echo& echo, Duration queueing, Time now);
+  void judge_race(const Echo& echo, Duration queueing);
+  void keep_to(Route route);
 
   RailBalancer& balancer_;
   int flows_;
@@ -122,7 +129,7 @@ class Routes {
   struct {
     Time at;
     std::uint64_t bytes = 0;
-    int rail = 0;
+    Route route;
     std::uint64_t largest = 0;  ///< Of those that left then.
   } train_;                     ///< The last one.
   std::optional<int> failed_rail_;
