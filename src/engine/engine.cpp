@@ -162,7 +162,7 @@ class Engine {
   const EngineConfig& config_;
   Doorbells doorbells_;
   LocalRanks local_ranks_;
-  HeldLanes held_lanes_{segment_.status(), config_.job.lanes};
+  HeldLanes held_lanes_{segment_.status(), doorbells_, config_.job.lanes};
   std::optional<StatusMail> status_mail_;
   Fd status_listener_;
   Fd bulletin_file_;

@@ -28,6 +28,7 @@ class EngineLoop {
   template <class Logic>
   void run(Logic& logic, const HomeCore& home, HeldLanes* lanes = nullptr) {
     bool dozing = false;
+    bool is_idle = false;
     while (!logic.halted()) {
       const Time now = clock_now();
       if (lanes != nullptr) lanes->look(now);
@@ -56,7 +57,13 @@ class EngineLoop {
           if (logic.nap() != Duration{})
             wait_readable(doorbell_, std::min(deadline, now + logic.nap()));
         }
-        sleep_until(deadline);
+        // Waking 16 lanes three times a second takes up to half a percent of a core.
+        is_idle = is_idle && lanes == nullptr && logic.deadline() > deadline;
+        status_.is_idle.store(is_idle, std::memory_order_relaxed);
+        const Time until = is_idle ? std::min(logic.deadline(), now + kIdleSleep) : deadline;
+        sleep_until(until);
+        status_.is_idle.store(false, std::memory_order_relaxed);
+        is_idle = until - now >= kLongestSleep && clock_now() >= until;
         status_.asleep.store(0);
         dozing = false;
       }
@@ -64,8 +71,8 @@ class EngineLoop {
   }
 
  private:
-  /// An idle thread too must show that it is not stuck.
-  static constexpr Duration kLongestSleep = 3 * kBeatPeriod;
+  static constexpr Duration kLongestSleep = HeldLanes::kLongestSleep;
+  static constexpr Duration kIdleSleep = std::chrono::seconds(10);
 
   template <class Logic>
   bool pass(Logic& logic, Time now) {

@@ -113,6 +113,7 @@ bool Overload::look(const Vitals& vitals) {
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
     const ThreadStatus& thread = node_.status.threads[lane];
     const bool is_held = thread.held_at.load() + kLongestGap > clock_.local();
+    if (thread.is_idle.load()) reader->drained_at = clock_.local();
     look_at(thread.counts, vitals.lane_ran_at(lane), is_held ? Duration::max() : kStuck);
   }
 

@@ -17,6 +17,13 @@
 namespace landfall {
 namespace {
 
+struct Rings final : Waker {
+  void wake_thread(int thread) override { ++counts[thread]; }
+  void wake_rank(Bell& /*bell*/) override {}
+
+  std::array<int, 3> counts{};
+};
+
 /// Three lanes that have not shown themselves for a long time, and a page that does not come.
 class LateLanes : public testing::Test {
  protected:
@@ -63,7 +70,8 @@ class LateLanes : public testing::Test {
       static_cast<std::byte*>(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)),
       static_cast<std::size_t>(getpagesize())};
   std::unique_ptr<NodeStatus> status_ = std::make_unique<NodeStatus>();
-  HeldLanes lanes_{*status_, 3};
+  Rings rings_;
+  HeldLanes lanes_{*status_, rings_, 3};
   std::atomic<int> end_ = 0;
   std::vector<std::jthread> threads_;
 };
@@ -79,6 +87,21 @@ TEST_F(LateLanes, OneInACopyIsHeldAndSoIsOneThatWaitsForItsTurn) {
 TEST_F(LateLanes, WithoutACopyNoneIsHeld) {
   start_other_waits();
   EXPECT_FALSE(is_seen_held(1, 100));
+}
+
+TEST(IdleLanes, AreVouchedForOnlyWhileTheyAreSeenAsleep) {
+  const auto status = std::make_unique<NodeStatus>();
+  Rings rings;
+  HeldLanes lanes(*status, rings, 2);
+  for (ThreadStatus& thread : status->threads) thread.is_idle = true, thread.asleep = 1;
+  std::atomic<int> end = 0;
+  const std::jthread sleeper([&] { lanes.enrol(0), end.wait(0); });
+  while (status->threads[0].ran_at.load() == Time{}) usleep(1000), lanes.look(clock_now());
+  EXPECT_LE(status->threads[0].ran_at.load(), clock_now() + HeldLanes::kLongestSleep);
+  EXPECT_EQ(status->threads[1].ran_at.load(), Time{});
+  EXPECT_NE(rings.counts[1], 0) << "it must show itself";
+  end.store(1);
+  end.notify_all();
 }
 
 }  // namespace
