@@ -55,7 +55,8 @@ using InputMark = std::array<std::uint64_t, 2>;
 /// kHeldAnswer, or for kRefusalAnswer if another Job has the name.
 inline constexpr const char* kClaimRequest = "claim";
 /// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored, an
-/// InputMark, and the launchers' numbers for the run, the attempt and this launcher.
+/// InputMark, the launchers' numbers for the run, the attempt and this launcher, and 1 if the job
+/// should leave this machine after its next checkpoint, or else 0.
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
@@ -66,6 +67,8 @@ inline constexpr const char* kStoredRequest = "stored";
 /// Fields: kind, rank, job, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.
 inline constexpr const char* kConfirmedRequest = "confirmed";
+/// Fields: kind, rank. That checkpoint is confirmed, and the rank stops until it is killed.
+inline constexpr const char* kMovingRequest = "moving";
 /// Fields: kind, rank, job or nothing, its name, the rank's surroundings. A socket is attached, on
 /// which the launcher answers with one of the last three below.
 inline constexpr const char* kFetchRequest = "fetch";

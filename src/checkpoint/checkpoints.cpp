@@ -124,6 +124,7 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   pieces.push_back(place(own, room.own));
   std::ranges::for_each(pieces, take_off_seal);
   commit({step, std::move(pieces)});
+  if (progress_.moves) holder_.stop_to_move();
 }
 
 void Checkpoints::vacate_spare() {
@@ -143,7 +144,7 @@ void Checkpoints::end(bool has_left) noexcept {
 
 void Checkpoints::catch_up() {
   const AttemptProgress known = holder_.progress();
-  progress_ = {std::max(progress_.sequence, known.sequence), known.input};
+  progress_ = {std::max(progress_.sequence, known.sequence), known.input, known.moves};
 }
 
 std::vector<CheckpointPiece> Checkpoints::announce(std::optional<CheckpointPiece> own,
@@ -389,19 +390,20 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
   const std::optional<Error> mine = std::exchange(error_, std::nullopt);
   const std::uint64_t ranks = job_.size();
   // The largest of a value and of its complement give its range.
-  std::array<std::uint64_t, 9> all = {mine ? ranks - job_.rank() : 0,
-                                      step.value_or(0),
-                                      ~step.value_or(0),
-                                      step ? 1U : 0U,
-                                      step ? 0U : 1U,
-                                      raise ? 1U : 0U,
-                                      progress_.sequence,
-                                      progress_.input[0],
-                                      progress_.input[1]};
+  std::array<std::uint64_t, 10> all = {mine ? ranks - job_.rank() : 0,
+                                       step.value_or(0),
+                                       ~step.value_or(0),
+                                       step ? 1U : 0U,
+                                       step ? 0U : 1U,
+                                       raise ? 1U : 0U,
+                                       progress_.sequence,
+                                       progress_.input[0],
+                                       progress_.input[1],
+                                       progress_.moves ? 1U : 0U};
   job_.world().allreduce(all, Reduction::max);
   const auto [failing, highest, not_lowest, some_have_it, some_lack_it, raised, sequence, extent,
-              hash] = all;
-  progress_ = {sequence, {extent, hash}};
+              hash, moves] = all;
+  progress_ = {sequence, {extent, hash}, moves != 0};
   if (failing == 0 && highest == ~not_lowest && some_have_it != some_lack_it) return raised != 0;
 
   for (Room& room : rooms_) {

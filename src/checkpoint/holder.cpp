@@ -5,6 +5,7 @@
 
 #include <array>
 #include <climits>
+#include <csignal>
 #include <thread>
 
 #include "base/hash.hpp"
@@ -111,7 +112,7 @@ AttemptProgress Holder::progress() const {
   if (socket_ < 0) return {};
   const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
   const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
-  return {number(0), {number(1), number(2)}};
+  return {number(0), {number(1), number(2)}, number(6) != 0};
 }
 
 LauncherNumbers Holder::numbers() const {
@@ -133,6 +134,19 @@ void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) con
 
 void Holder::confirm(std::uint64_t sequence) const {
   tell(kConfirmedRequest, {registration_.job(), std::to_string(sequence)});
+}
+
+void Holder::stop_to_move() const {
+  try {
+    job_.world().barrier();  // No rank is killed before all have come this far.
+  } catch (const Error&) {
+    // The first have been killed.
+  }
+  while (send_packet(socket_, Registration::pack_request(kMovingRequest, {})) < 0 &&
+         errno == EAGAIN) {
+    std::this_thread::sleep_for(2ms);
+  }
+  for (;;) std::raise(SIGSTOP);
 }
 
 std::optional<Offer> Holder::fetch() const {

@@ -23,6 +23,7 @@ struct Offer {
 struct AttemptProgress {
   std::uint64_t sequence = 0;  ///< The highest that the launcher has been given, by any Job.
   InputMark input{};
+  bool moves = false;  ///< The job is to leave a slow machine after this checkpoint.
 };
 
 /// All are 0 if the job cannot restart.
@@ -53,6 +54,9 @@ class Holder {
   /// Returns once the launcher holds the pieces.
   void store(const AttemptProgress& progress, const Offer& checkpoint) const;
   void confirm(std::uint64_t sequence) const;
+  /// Stops the process, which the launcher then kills. The program must not see an error, nor do
+  /// work that the next attempt repeats.
+  [[noreturn]] void stop_to_move() const;
   /// What an earlier attempt left. Throws Error(Code::mismatch) if this Job may not have it.
   std::optional<Offer> fetch() const;
 

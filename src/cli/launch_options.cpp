@@ -98,6 +98,18 @@ void add_restart_options(CLI::App& app, RestartPolicy& policy) {
   add("--spare-nodes", "K",
       "Further launchers, with the next node ranks, that wait to replace a lost one (default: 0)",
       policy.spare_nodes, kMaxNodes - 1);
+  add_checked(
+      app, "--step-timeout",
+      "Restart a job in which no rank has finished a collective for so long (default: never)",
+      [&policy](const std::string& text) {
+        policy.step_timeout = parse_duration(text);
+        // Engines tell of their steps a few times a second.
+        if (policy.step_timeout < std::chrono::seconds(2))
+          throw Error(Code::invalid_argument, "it must be 2s or more");
+      })
+      ->type_name("TIME")
+      ->take_last()
+      ->group("Restarts");
   app.add_flag("--predecessor-is-dead", policy.predecessor_is_dead,
                "Vouch that every launcher of this run that was started again is dead, and not just "
                "cut off or paused. If one is not, the job may run twice")

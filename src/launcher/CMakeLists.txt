@@ -6,6 +6,7 @@ add_library(landfall_attempts STATIC
   layout.cpp run_id.cpp
   restart/fallback.cpp restart/ledger.cpp restart/ownership.cpp
   restart/dead_links.cpp restart/roster.cpp restart/agreement_followers.cpp restart/agreement_leaving.cpp
+  restart/agreement_pace.cpp
   restart/agreement_planning.cpp restart/agreement_running.cpp restart/agreement_runs.cpp
   restart/attempt_agreement.cpp restart/planner.cpp restart/roll.cpp restart/status.cpp)
 target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap

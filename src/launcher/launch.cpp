@@ -82,6 +82,9 @@ void check_nodes(const Launch& launch) {
   if (spares > 0 && launch.restarts.max_restarts == 0) {
     throw Error(Code::invalid_argument, "--spare-nodes needs --max-restarts of 1 or more");
   }
+  if (launch.restarts.step_timeout != Duration() && launch.restarts.max_restarts == 0) {
+    throw Error(Code::invalid_argument, "--step-timeout needs --max-restarts of 1 or more");
+  }
   if (launch.restarts.predecessor_is_dead && (!launch.seat || launch.restarts.max_restarts == 0)) {
     throw Error(Code::invalid_argument,
                 "--predecessor-is-dead needs --node-rank, and --max-restarts of 1 or more");

@@ -22,6 +22,7 @@ struct RestartPolicy {
   int max_restarts = 0;
   int spare_nodes = 0;
   bool predecessor_is_dead = false;
+  Duration step_timeout{};  ///< 0 for none.
 };
 
 struct Launch {

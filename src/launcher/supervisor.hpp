@@ -36,6 +36,8 @@ class Supervisor {
   /// Ends sooner the ranks that cannot handle an error. The others keep their grace, in which they
   /// write out their buffers, their reason or their core.
   void expect_restart(Time now);
+  /// Ends all ranks that are left after `allowance`.
+  void begin_ending(Time now, Duration allowance);
 
   /// Whether every process that the attempt started is gone, or cannot be ended.
   bool is_over() const;
@@ -70,7 +72,6 @@ class Supervisor {
   void look_for_stopped_mpi(Time now);
   void look_for_lost_mpi(Time now);
   void look_for_lost_job(Time now);
-  void begin_ending(Time now, Duration allowance);
   void begin_ending_mpi(Time now);
   void end_stragglers(Time now);
   bool kill_leftover(const Process& process);

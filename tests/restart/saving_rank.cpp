@@ -337,10 +337,17 @@ void take_disk_step(landfall::Job& job, const State& state, const std::string& a
   }
 }
 
+bool any_rank_sees(const landfall::Job& job, const std::string& file) {
+  return job.world().allreduce(std::filesystem::exists(file) ? 1 : 0, landfall::Reduction::max) !=
+         0;
+}
+
 void take_step(landfall::Job& job, State& state, const std::string& action,
                const std::string& value) {
   if (action == "save") {
     state.save(std::stoi(value));
+  } else if (action == "save_until") {
+    for (int step = 1; !any_rank_sees(job, value); ::usleep(50'000)) state.save(step++);
   } else if (action == "save_if_file") {
     if (std::filesystem::exists(value)) state.save(1);
   } else if (action == "save_rank") {

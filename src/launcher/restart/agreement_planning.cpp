@@ -439,9 +439,12 @@ void AttemptAgreement::await_members() {
 void AttemptAgreement::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
   if (plan.is_first || plan.follows != self_.history.ballot) member_since_ = plan.ballot;
+  // A slow machine that runs again, for want of a better one, must not count its earlier pace.
+  if (member_since_ == plan.ballot || is_bad(plan.faults, self_.launcher)) best_pace_ = 0;
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
-  have_ranks_started_ = false;
+  self_.history.moves = plan.moves;
+  self_.is_stalled = have_ranks_started_ = false;
   join_run(plan.run, std::make_shared<Roll>(plan.roll));
   self_.newest_ballot = std::max(self_.newest_ballot, plan.ballot);
   note_input(plan.input);

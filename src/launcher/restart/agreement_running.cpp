@@ -39,7 +39,7 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
   if (reaping.stored.exists()) history.stored = reaping.stored;
   history.ranks_have_left = reaping.ranks_have_left;
   history.has_succeeded = self_.phase == LauncherPhase::running;
-  if (reaping.blamed_place >= 0) {
+  if (reaping.blamed_place >= 0 && !reaping.have_stopped_to_move && !self_.is_stalled) {
     history.blamed_launcher = plan_.members.at(reaping.blamed_place).launcher;
   }
   if (reaping.short_place >= 0)
@@ -58,6 +58,11 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
     excused_since_.reset();
   } else {
     excuse_attempt();
+  }
+  if (reaping.have_stopped_to_move) {
+    history.is_excused = true;
+    history.was_slow = reaping.asked_to_move;
+    history.pace = pace_;
   }
   self_.holdings = std::move(reaping.holdings);
   std::erase_if(self_.inherited_histories,

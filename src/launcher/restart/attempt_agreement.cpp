@@ -179,9 +179,11 @@ void AttemptAgreement::step() {
   if (self_.phase == LauncherPhase::accepted) return await_members();
   if (self_.phase != LauncherPhase::running && self_.phase != LauncherPhase::done) return;
   introduce_newcomers();
+  list_spares();
   const Trouble trouble = find_trouble();
   has_news_ |= std::exchange(self_.outlook.trouble, trouble).cause != trouble.cause;
   if (self_.phase == LauncherPhase::done) return await_outcome();
+  watch_steps();
   watch_attempt();
   if (self_.phase == LauncherPhase::running && self_.history.place == 0) keep_roll();
 }

@@ -24,7 +24,8 @@ struct AttemptRules {
   Duration patience{};  ///< How long to wait for those that an attempt needs.
   /// Engines use the ports of --port, so a firewall may pass them and drop the launchers' probes.
   bool has_fixed_ports = false;
-  bool has_disk = false;  ///< The job goes on from --checkpoint-dir if its memory is lost.
+  bool has_disk = false;    ///< The job goes on from --checkpoint-dir if its memory is lost.
+  Duration step_timeout{};  ///< 0 for none.
   /// The standing ones. One is enough to restart, and the loss of a quarter of the ranks in a row
   /// leaves two. In a small job followers would save too little.
   int coordinators = places + spares <= 6 ? places + spares : 3;
@@ -43,6 +44,8 @@ struct Reaping {
   bool have_started = true;
   bool have_joined = true;   ///< Any of them has joined a Job.
   bool saw_silence = false;  ///< Their error was that some node went unheard.
+  bool have_stopped_to_move = false;
+  bool asked_to_move = false;  ///< This launcher was one that made them.
 };
 
 enum class HeirAnswer { has_more, has_all, refuses };
@@ -69,8 +72,8 @@ struct Credentials {
 /// The owner passes on what has happened, calls advance(), acts on status().phase, records
 /// status().vote, and then sends take_announcement() to every launcher that it can reach.
 ///
-/// The agreement_*.cpp files hold the methods for runs, for planning, for a running attempt, for
-/// followers, and for launchers that leave.
+/// The agreement_*.cpp files hold the methods for runs, for planning, for a running attempt and
+/// its pace, for followers, and for launchers that leave.
 class AttemptAgreement {
  public:
   AttemptAgreement(const AttemptRules& rules, const Credentials& credentials, RunId run_id,
@@ -93,6 +96,14 @@ class AttemptAgreement {
 
   // About the attempt here, while the phase is `running` or `ending`.
   void note_progress(RankProgress progress) { progress_ = progress; }
+  /// `steps` grows with each step of any rank here.
+  void note_pace(std::uint64_t steps, double steps_per_second);
+  /// This time does not count towards --step-timeout.
+  void note_suspension() { stepped_at_ = awake_; }
+  /// Whether the job should leave this machine at its next checkpoint, if the machine is slow.
+  bool may_move() const;
+  /// As in Outlook.
+  const std::vector<int>& spares() const;
   void note_input(const InputDigest& input);
   void note_failure(const std::string& cause);
   /// Its processes are all gone.
@@ -229,6 +240,9 @@ class AttemptAgreement {
   bool runs_without_this_one() const;
   void wait_to_leave();
 
+  void list_spares();
+  void watch_steps();
+
   Duration heartbeat_period() const;
 
   AttemptRules rules_;
@@ -245,6 +259,9 @@ class AttemptAgreement {
   /// dead.
   std::map<std::uint64_t, std::uint32_t> holders_;
   std::uint32_t member_since_ = 0;  ///< It was in every attempt from this ballot to its last.
+  std::uint64_t steps_ = 0;
+  double pace_ = 0;       ///< In steps a second.
+  double best_pace_ = 0;  ///< Since its node last moved.
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
@@ -265,6 +282,7 @@ class AttemptAgreement {
   std::optional<Duration> held_at_;
   std::optional<Duration> other_run_at_;
   Duration offered_at_{};
+  Duration stepped_at_{};
   Duration heir_wanted_at_{};  ///< When it last heard of any launcher with pieces to hand on.
   Duration heir_seen_at_{};    ///< When an heir was last chosen, given up, or heard to take more.
   Duration handed_at_{};       ///< Only the last of these.

@@ -92,6 +92,7 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
   ownership_ = Ownership(plan.base);
   refusal_.clear();
   newest_ = 0;
+  has_been_asked_for_base_ = wants_to_move_ = asked_to_move_ = have_stopped_to_move_ = false;
   ledger_.begin_attempt(launch.seat ? launch.seat->node : 0, plan.base);
 }
 
@@ -186,7 +187,11 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     const InputMark input = mark_of(rank == 0 ? input_.state().digest : InputDigest{});
     send_packet(attached.get(),
                 pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
-                      std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_)}));
+                      std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
+                      wants_to_move_ ? "1" : "0"}));
+    asked_to_move_ |= wants_to_move_;
+  } else if (is_message(request, kMovingRequest, 1)) {
+    have_stopped_to_move_ = true;
   } else if (is_message(request, kFolderRefusedRequest, 2)) {
     refusal_ = fmt::format("rank {} {}", rank, request[2]);
   } else if (is_message(request, kPiecesRequest, 2)) {
@@ -209,6 +214,7 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     refusal_.clear();
   } else if (is_message(request, kFetchRequest, 4)) {
     require_attached();
+    has_been_asked_for_base_ = true;
     answer_fetch(rank, request, attached);
   } else {
     return false;

@@ -45,6 +45,11 @@ class CheckpointService {
   /// False if the request is not about checkpoints.
   bool serve(int rank, const Fields& request, Fd attached);
 
+  /// Asks the ranks to stop after their next checkpoint, if their program restores it.
+  void set_wants_to_move(bool wants) { wants_to_move_ = wants && has_been_asked_for_base_; }
+  bool asked_to_move() const { return asked_to_move_; }
+  bool have_stopped_to_move() const { return have_stopped_to_move_; }
+
   int restarts() const { return restarts_; }
   /// Why a rank here could not checkpoint or restore, unless a Job has joined or checkpointed
   /// since.
@@ -74,6 +79,10 @@ class CheckpointService {
   int launcher_ = 0;
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;
+  bool has_been_asked_for_base_ = false;
+  bool wants_to_move_ = false;
+  bool asked_to_move_ = false;
+  bool have_stopped_to_move_ = false;
   Checkpoint base_;
   Ownership ownership_;
   std::string refusal_;

@@ -15,9 +15,6 @@
 namespace landfall {
 namespace {
 
-/// One fault is most often the program's, and moving a node costs a transfer of its checkpoint.
-constexpr int kFaultsOfABadMachine = 2;
-
 std::vector<const History*> list_histories(const Launchers& idle) {
   std::vector<const History*> histories;
   for (const Status* each : idle) {
@@ -256,6 +253,14 @@ bool was_excused(const Launchers& idle) {
   });
 }
 
+/// The job leaves one slow machine at a time, since two may hold the same piece or want one spare.
+const Status* find_slow(const Launchers& idle) {
+  const std::uint64_t tag = latest_history(idle).tag;
+  const auto found = std::ranges::find_if(
+      idle, [&](const Status* each) { return each->history.tag == tag && each->history.was_slow; });
+  return found == idle.end() ? nullptr : *found;
+}
+
 /// The last attempt counts against the launcher that most of its members blame. A node with a dead
 /// network card blames others, so its own word would not do.
 Faults count_faults(const Launchers& idle) {
@@ -276,6 +281,7 @@ Faults count_faults(const Launchers& idle) {
   }
   Faults faults = latest.faults;
   if (culprit >= 0) faults[culprit] += was_excused(idle) ? kFaultsOfABadMachine : 1;
+  if (const Status* slow = find_slow(idle)) faults[slow->launcher] += kFaultsOfABadMachine;
   return faults;
 }
 
@@ -349,6 +355,8 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   plan.roll = is_first ? first_roll(founders) : poll.roll();
   plan.base = base;
   plan.faults = faults;
+  plan.moves = latest.moves;
+  if (const Status* slow = find_slow(idle)) plan.moves[slow->history.place] = slow->history.pace;
   plan.input = std::ranges::max(idle, {}, &Status::input)->input;
   for (const Status* each : assign_places(chosen, base)) {
     plan.members.push_back({each->launcher, each->incarnation, each->ballot});

@@ -64,7 +64,8 @@ AttemptRules rules_for(const Launch& launch, const Settings& settings) {
           .silence = settings.silence,
           .patience = settings.startup_timeout,
           .has_fixed_ports = settings.port != 0,
-          .has_disk = !settings.checkpoint_dir.empty()};
+          .has_disk = !settings.checkpoint_dir.empty(),
+          .step_timeout = launch.restarts.step_timeout};
 }
 
 Launch at_place(Launch launch, int place) {
@@ -142,6 +143,7 @@ class Restarter {
     bool holds_start = false;  ///< For the votes, the input's check and the line about the restart.
     std::future<void> line_is_written;
     bool is_reaped = false;
+    Time next_look;            ///< At whether the job is suspended.
     Time cancels_at = kNever;  ///< A rank was interrupted, but not this launcher so far.
   };
 
@@ -209,6 +211,9 @@ class Restarter {
     if (attempt_ && phase() == LauncherPhase::ending) {
       attempt_->supervisor.fail(agreement_.status().cause);
       if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
+      // Ranks that are stuck get no error, so they would only sit out their grace.
+      if (agreement_.status().is_stalled && agreement_.status().cause.ends_with("(--step-timeout)"))
+        attempt_->supervisor.begin_ending(now, 0s);
     }
   }
 
@@ -332,10 +337,32 @@ class Restarter {
     }
   }
 
+  void follow_pace(Time now) {
+    Bulletins& bulletins = attempt_->supervisor.bulletins();
+    const Status& status = agreement_.status();
+    agreement_.note_pace(bulletins.steps(), bulletins.steps_per_second());
+    if (rules_.step_timeout != 0s && now >= attempt_->next_look) {
+      attempt_->next_look = now + rules_.step_timeout / 4;
+      // Ctrl-Z stops the launcher and its ranks, but not this process.
+      if (ProcessTable().family(::getppid()).front().stopped) agreement_.note_suspension();
+    }
+    // A move must not end a job that runs, and a spare may have been given another input.
+    const std::uint64_t most_input = status.history.place == 0 ? 0 : StandardInput::kRecordedBytes;
+    checkpoints_.set_wants_to_move(bulletins.slow() && agreement_.may_move() &&
+                                   status.input.bytes <= most_input);
+    if (checkpoints_.have_stopped_to_move())
+      attempt_->supervisor.fail("the job leaves a slow machine");
+    const std::vector<int>& spares = agreement_.spares();
+    bulletins.show_spares(static_cast<int>(spares.size()),
+                          spares.empty() ? "" : name_all("launcher", spares));
+    bulletins.show_restarts(status.history.restarts, rules_.max_restarts);
+  }
+
   void supervise(Time now) {
     Supervisor& supervisor = attempt_->supervisor;
     const Outcome& outcome = supervisor.outcome();
     if (!attempt_->is_reaped) supervisor.advance(now);
+    follow_pace(now);
     if (agreement_.status().history.place == 0) serve_node_0();
     const bool may_cancel =
         outcome.a_rank_was_interrupted() && interrupt_ == 0 && !agreement_.status().interrupted;
@@ -364,7 +391,9 @@ class Restarter {
                             .ranks_have_left = outcome.all_ranks_have_left(ranks),
                             .have_started = supervisor.has_started_ranks(),
                             .have_joined = outcome.has_joined_a_job(),
-                            .saw_silence = mesh_ && outcome.has_unheard_node()});
+                            .saw_silence = mesh_ && outcome.has_unheard_node(),
+                            .have_stopped_to_move = checkpoints_.have_stopped_to_move(),
+                            .asked_to_move = checkpoints_.asked_to_move()});
     attempt_.reset();
   }
 

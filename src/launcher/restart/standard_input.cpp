@@ -21,8 +21,6 @@
 namespace landfall {
 namespace {
 
-constexpr std::size_t kRecordedMebibytes = 256;
-constexpr std::size_t kRecordedBytes = kRecordedMebibytes << 20;
 constexpr std::size_t kChunkBytes = PIPE_BUF;
 constexpr std::size_t kFileChunkBytes = std::size_t{1} << 18;
 
@@ -128,7 +126,7 @@ void StandardInput::serve(const InputDigest& earlier, Fd pipe) {
   if (is_stream && std::max(earlier.bytes, seen_.bytes) > kRecordedBytes) {
     return publish({.trouble = fmt::format("cannot repeat the standard input, a stream of more "
                                            "than {} MiB; redirect it from a file",
-                                           kRecordedMebibytes)});
+                                           kRecordedBytes >> 20)});
   }
   if (is_stream ? check_stream(earlier)
                 : (kind_ == Kind::file ? check_file(earlier) : earlier.bytes == 0)) {

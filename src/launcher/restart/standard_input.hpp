@@ -17,6 +17,9 @@ namespace landfall {
 /// is recorded. A device, such as a terminal, is passed on as it is.
 class StandardInput {
  public:
+  /// A longer stream cannot be repeated.
+  static constexpr std::size_t kRecordedBytes = 256 << 20;
+
   struct State {
     bool is_checked = false;  ///< It is what rank 0 had before, as far as that is known.
     InputDigest digest{};     ///< Of what rank 0 may have read so far, once it is checked.

@@ -22,23 +22,23 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, follows, tag, is_first, is_retry,
                                    is_trial, restarts, members, lenders, roll, base, input, faults,
-                                   news)
+                                   moves, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
                                    has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
-                                   is_excused, saw_silence)
+                                   is_excused, saw_silence, was_slow, moves)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherId, launcher, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, addresses, port, kind)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, is_whole, is_on_hold, awaits_other_run,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, is_on_hold, awaits_other_run,
                                    is_outage, advice, last_words, targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, offers, all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_in_doubt, has_lost_name, vote, vouches, will, history,
-                                   inherited_histories, input, holdings, heard, unreachable,
-                                   doubtful, data_addresses, data_port, cause, newcomers, surveys,
-                                   outlook)
+                                   is_stalled, is_in_doubt, has_lost_name, vote, vouches, will,
+                                   history, inherited_histories, input, holdings, heard,
+                                   unreachable, doubtful, data_addresses, data_port, cause,
+                                   newcomers, surveys, outlook)
 
 namespace {
 

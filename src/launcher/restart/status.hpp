@@ -100,6 +100,15 @@ using Incarnations = std::vector<std::uint64_t>;
 
 /// By launcher, how many attempts failed on its machine.
 using Faults = std::map<int, int>;
+/// One fault is most often the program's, and moving a node costs a transfer of its checkpoint.
+inline constexpr int kFaultsOfABadMachine = 2;
+
+inline bool is_bad(const Faults& faults, int launcher) {
+  return faults.contains(launcher) && faults.at(launcher) >= kFaultsOfABadMachine;
+}
+
+/// By place, the job's steps a second as that node last left a slow machine.
+using Moves = std::map<int, double>;
 
 /// A proposed attempt.
 struct AttemptPlan {
@@ -116,7 +125,8 @@ struct AttemptPlan {
   Roll roll;
   Checkpoint base;  ///< What the ranks restore.
   InputDigest input;
-  Faults faults;     ///< Of the attempts before it.
+  Faults faults;  ///< Of the attempts before it.
+  Moves moves;
   std::string news;  ///< The cause of the restart, and who replaces whom.
 
   bool has_member(std::uint64_t incarnation) const {
@@ -145,6 +155,9 @@ struct History {
   /// attempt is no restart.
   bool is_excused = false;
   bool saw_silence = false;  ///< As in Reaping.
+  bool was_slow = false;     ///< The ranks stopped so that the job could leave this machine.
+  double pace = 0;           ///< The steps a second until then.
+  Moves moves{};             ///< Of the attempts before it.
 };
 
 enum class LauncherPhase {
@@ -207,7 +220,8 @@ struct ProbeResults {
 struct Outlook {
   // During its attempt.
   Trouble trouble;
-  bool is_whole = false;  ///< All members are well, and have repeated node 0's `newcomers`.
+  std::vector<int> spares;  ///< The launchers that could step in.
+  bool is_whole = false;    ///< All members are well, and have repeated node 0's `newcomers`.
   // Between attempts.
   bool is_on_hold = false;        ///< This time does not count towards giving up.
   bool awaits_other_run = false;  ///< The same, for launchers that have joined no run.
@@ -246,6 +260,7 @@ struct Status {
   std::uint64_t heard_of_run = 0;
   bool interrupted = false;    ///< A signal has ruled out further attempts.
   bool is_leaving = false;     ///< Its machine is going away.
+  bool is_stalled = false;     ///< Its ranks have finished no step for --step-timeout.
   bool is_in_doubt = false;    ///< It has left a job that may have succeeded.
   bool has_lost_name = false;  ///< It is launcher 0, and the rendezvous name points elsewhere now.
   Vote vote;

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 add_library(restart_simulator OBJECT faults.cpp judge.cpp main.cpp program.cpp shutdowns.cpp
-                                     world.cpp)
+                                     slowness.cpp world.cpp)
 target_link_libraries(restart_simulator PUBLIC landfall_attempts CLI11::CLI11)
 
 add_executable(simulate-restarts)
@@ -25,10 +25,14 @@ add_test(NAME restart.simulator.shutdowns.followers
          COMMAND simulate-restarts --shutdowns --followers --count $<IF:$<CONFIG:Sanitize>,30,500>)
 add_test(NAME restart.simulator.shutdowns.twins
          COMMAND simulate-restarts --shutdowns --theme twins --count $<IF:$<CONFIG:Sanitize>,30,500>)
+add_test(NAME restart.simulator.slow
+         COMMAND simulate-restarts --theme slow --count $<IF:$<CONFIG:Sanitize>,10,200>)
+add_test(NAME restart.simulator.followers.slow
+         COMMAND simulate-restarts --followers --theme slow --count $<IF:$<CONFIG:Sanitize>,6,100>)
 set_tests_properties(restart.simulator restart.simulator.twins restart.simulator.data
                      restart.simulator.followers restart.simulator.followers.twins
                      restart.simulator.shutdowns restart.simulator.shutdowns.followers
-                     restart.simulator.shutdowns.twins
+                     restart.simulator.shutdowns.twins restart.simulator.slow restart.simulator.followers.slow
                      restart.simulator.followers.data restart.simulator.coordinators PROPERTIES
                      LABELS "sim;no-tsan" TIMEOUT 300)
 
@@ -134,6 +138,14 @@ plant_in_launcher(heirs_forget_what_was_stored "P8: a job that could" planner.cp
                   "histories.push_back(&inherited)" "continue" --shutdowns)
 plant_in_launcher(handing_on_is_not_awaited "P8: a job that could" agreement_planning.cpp
                   "(others_are_busy || hears_a_leaver())" "others_are_busy" --shutdowns)
+
+# These show only where machines are slow, or ranks hang.
+plant_in_launcher(useless_moves_are_repeated "move: one that" agreement_pace.cpp
+                  "best_pace_ <= kLeastGain * last_move->second" "false" --theme slow)
+plant_in_launcher(slow_machines_are_planned_again move planner.cpp
+                  "&& each->history.was_slow" "&& false" --theme slow)
+plant_in_launcher(hangs_go_unnoticed "move: the restarts|progress" agreement_pace.cpp
+                  "if (!is_stalled ||" "if (true ||" --theme slow)
 
 # These show only where some launchers are followers.
 plant_in_launcher(followers_decide_success outcome agreement_running.cpp

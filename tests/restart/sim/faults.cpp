@@ -122,6 +122,7 @@ void World::strike() {
   if (has_shutdowns_ && dice_.chance(0.5)) return strike_with_shutdowns();
   if (must_succeed_ && has_leavers()) return;
   if (theme_ == Theme::coordinators) return strike_coordinators();
+  if (theme_ == Theme::slow && (must_succeed_ || dice_.chance(0.5))) return strike_with_slowness();
   if (theme_ == Theme::data) return strike_data_network();
   if (theme_ == Theme::twins && dice_.chance(0.7)) return strike_with_twins();
   if (theme_ == Theme::general && strike_outage()) return;

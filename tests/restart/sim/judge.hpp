@@ -32,6 +32,8 @@ class Judge {
   void on_confirmed(int attempt, State state);
   /// What each rank has read, before the restore commits.
   void on_read(const std::vector<State>& by_rank) const;
+  /// The ranks have stopped to leave a slow machine, which uses no restart.
+  void on_move() { ++attempts_left_; }
   /// All ranks have left the job. They may still have work to do.
   void on_ranks_left() { have_left_ = true; }
   /// The ranks of one node have done that work, and exited with 0.

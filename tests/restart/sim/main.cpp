@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, Theme> themes{{"general", Theme::general},
                                             {"twins", Theme::twins},
                                             {"data", Theme::data},
+                                            {"slow", Theme::slow},
                                             {"coordinators", Theme::coordinators}};
   std::string theme = "general";
   app.add_option("--theme", theme, "Which faults strike")->check(CLI::IsMember(themes));

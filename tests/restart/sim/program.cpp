@@ -31,6 +31,13 @@ std::vector<int> Program::machines() const {
   return machines;
 }
 
+int Program::first_to_ask() const {
+  return std::ranges::min(
+             nodes_, {},
+             [](const Node& each) { return std::pair(!each.asked_to_move, each.machine); })
+      .machine;
+}
+
 int Program::keeper_of(int rank) const {
   const int node = (layout_.node_of(rank) + 1) % layout_.nodes();
   const int first = layout_.first_rank(node);
@@ -66,7 +73,7 @@ void Program::communicate(std::uint64_t last_step) {
   const auto all_have = [&](std::uint64_t Rank::*count) {
     return std::ranges::count(ranks_, sequence_, count) == std::ssize(ranks_);
   };
-  if (has_finished_) return;
+  if (has_finished_ || has_stopped_to_move_ || hangs_) return;
   if (!has_joined()) {
     attempt_ = judge_.on_join();
     const State base = read_base();
@@ -75,7 +82,11 @@ void Program::communicate(std::uint64_t last_step) {
     if (!all_have(&Rank::stored)) return;
     committed_ = sequence_;
     judge_.on_confirmed(attempt_, state_);
+  } else if (all_have(&Rank::confirmed) && std::ranges::any_of(nodes_, &Node::asked_to_move)) {
+    has_stopped_to_move_ = true;
+    judge_.on_move();
   } else if (all_have(&Rank::confirmed) && step_ < last_step) {
+    for (Node& node : nodes_) node.asked_to_move = node.wishes_to_move;
     ++step_;
     begin_checkpoint(judge_.on_checkpoint_call(attempt_));
   } else if (all_have(&Rank::confirmed)) {

@@ -31,6 +31,15 @@ class Program {
   /// What the ranks of a node do without the others.
   void compute(int place, Dice& dice);
 
+  /// The ranks stop after the next checkpoint that begins while any launcher wishes that.
+  void wish_to_move(int place, bool wishes) { nodes_[place].wishes_to_move = wishes; }
+  bool asked_to_move(int place) const { return nodes_[place].asked_to_move; }
+  /// The lowest of those machines, which is the one that the job leaves.
+  int first_to_ask() const;
+  bool has_stopped_to_move() const { return has_stopped_to_move_; }
+  /// The ranks live, and make no more steps.
+  void hang() { hangs_ = true; }
+
   bool has_joined() const { return attempt_ != 0; }
   bool has_finished() const { return has_finished_; }
   std::uint64_t commits() const { return committed_; }
@@ -39,6 +48,8 @@ class Program {
   struct Node {
     int machine = -1;
     landfall::Ledger* ledger = nullptr;
+    bool wishes_to_move = false;
+    bool asked_to_move = false;
   };
   struct Rank {
     std::uint64_t stored = 0;
@@ -63,6 +74,8 @@ class Program {
   std::uint64_t committed_ = 0;
   State state_ = kBeginning;
   bool has_finished_ = false;
+  bool has_stopped_to_move_ = false;
+  bool hangs_ = false;
 };
 
 }  // namespace restart_sim

@@ -27,7 +27,8 @@ World::World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t 
       outage_dice_(~seed),
       vote_dice_(landfall::hash_of(seed)),
       traces_(traces),
-      must_succeed_(theme == Theme::general ? seed % 2 == 0 : theme != Theme::twins),
+      must_succeed_(theme == Theme::general || theme == Theme::slow ? seed % 2 == 0
+                                                                    : theme != Theme::twins),
       reuses_id_(seed % 4 != 3),
       has_probes_(seed % 2 == 0),
       vouches_truly_(theme == Theme::twins && seed % 4 == 2),
@@ -56,6 +57,11 @@ World::World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t 
   if (theme == Theme::coordinators) faults_left_ = 3;
   if (theme == Theme::data) {
     rules_.max_restarts = faults_left_;
+    judges_ = {Judge(rules_.places, rules_.max_restarts)};
+  }
+  if (theme == Theme::slow) {
+    rules_.step_timeout = 5s;
+    if (must_succeed_) rules_.max_restarts = 2;  // One for a hang, and one that moves leave unused.
     judges_ = {Judge(rules_.places, rules_.max_restarts)};
   }
   next_fault_ = now_ + 500ms + dice_.up_to(3s);
@@ -420,6 +426,7 @@ void World::run_ranks(Machine& machine) {
                             : program.has_joined() ? joined
                                                    : forming);
     program.compute(place, dice_);
+    if (theme_ == Theme::slow) follow_pace(machine);
     const bool is_stuck =
         (program.has_joined() || theme_ == Theme::data) && !can_communicate(program);
     launcher.stuck_since = is_stuck ? std::min(launcher.stuck_since, now_) : kNever;
@@ -438,14 +445,23 @@ void World::run_ranks(Machine& machine) {
   }
   if (now_ < launcher.reaped_at) return;
   launcher.ledger.end_attempt();
-  // Ranks may blame anybody.
+  if (program.has_stopped_to_move() && program.first_to_ask() == machine.rank) {
+    machine.was_left = true;
+    if (!unhelped_places_.insert(place).second && must_succeed_)
+      throw Violation("move: one that had not helped was repeated");
+  }
+  // Ranks may blame anybody. The judge of moves takes every spare for sound, so there only
+  // those do that have joined.
+  const bool blames = theme_ != Theme::slow || !must_succeed_ || program.has_joined();
   agreement.note_reaped({.stored = launcher.ledger.stored(),
                          .holdings = launcher.ledger.holdings(),
-                         .blamed_place = dice_.below(rules_.places + 1) - 1,
+                         .blamed_place = blames ? dice_.below(rules_.places + 1) - 1 : -1,
                          .ranks_have_left = program.has_finished(),
                          .have_started = launcher.may_start_ranks || program.has_joined(),
                          .have_joined = program.has_joined(),
-                         .saw_silence = theme_ == Theme::data});
+                         .saw_silence = theme_ == Theme::data,
+                         .have_stopped_to_move = program.has_stopped_to_move(),
+                         .asked_to_move = program.asked_to_move(place)});
   launcher.program = nullptr;
   machine.has_input = true;
 }

@@ -54,6 +54,8 @@ struct Machine {
   int rank = 0;
   landfall::Vote record{};  ///< It outlives a launcher, but not a reboot.
   bool vouches = false;
+  bool is_slow = false;
+  bool was_left = false;  ///< The job has stopped to move away from it.
   std::unique_ptr<Launcher> launcher;
   Time paused_until;
   Time boots_at = kNever;
@@ -75,6 +77,9 @@ enum class Theme {
   data,
   /// All coordinators are lost at once and for good, and the job must succeed on its spares.
   coordinators,
+  /// Machines turn slow, or nodes do wherever they run, or the ranks hang. With an odd seed, any
+  /// other fault may strike too.
+  slow,
 };
 
 /// Runs the launchers of one job, with faults drawn from `seed`. Throws Violation. In some
@@ -144,6 +149,13 @@ class World {
   void announce_shutdown(int index);
   void cut(Time until, const std::function<bool(int, int)>& is_hit);
 
+  // In slowness.cpp.
+  /// The program that is making steps, or null.
+  Program* running_program();
+  void strike_with_slowness();
+  void judge_slow_machines(const Program& program);
+  void follow_pace(Machine& machine);
+
   // In shutdowns.cpp.
   bool has_leavers() const;
   void strike_with_shutdowns();
@@ -180,6 +192,9 @@ class World {
   std::set<std::string> losses_;  ///< The last words that have called a checkpoint lost.
   /// By tag and incarnation, when each member of an attempt was last well.
   std::map<std::uint64_t, std::map<std::uint64_t, Time>> well_at_;
+  std::set<int> slow_places_;
+  std::set<int> unhelped_places_;  ///< They have moved, and the job has been slow ever since.
+  bool has_hung_ = false;
   int faults_left_;
   int dead_cables_ = 0;
   Duration mean_gap_;

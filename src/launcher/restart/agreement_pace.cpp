@@ -1,0 +1,64 @@
+// A running attempt that is slow: whether to leave a machine, and when to give up on a stall.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/format.hpp"
+#include "launcher/restart/attempt_agreement.hpp"
+
+namespace landfall {
+namespace {
+
+/// A machine is called slow from 1.5 times the usual time. A move has helped if it gains half that.
+constexpr double kLeastGain = 1.25;
+
+}  // namespace
+
+void AttemptAgreement::note_pace(std::uint64_t steps, double steps_per_second) {
+  if (std::exchange(steps_, steps) != steps) stepped_at_ = awake_;
+  // The figure is 0 again once the ranks are gone.
+  if (steps_per_second > 0) pace_ = steps_per_second;
+  best_pace_ = std::max(best_pace_, steps_per_second);
+}
+
+void AttemptAgreement::list_spares() {
+  self_.outlook.spares.clear();
+  for (const Peer* each : roster_.present()) {
+    const Status& status = each->status;
+    if (status.phase == LauncherPhase::idle && status.caught_up && !status.is_leaving &&
+        places_[status.launcher] < 0) {
+      self_.outlook.spares.push_back(status.launcher);
+    }
+  }
+}
+
+const std::vector<int>& AttemptAgreement::spares() const {
+  return roster_[plan_.members.at(0).id()].status.outlook.spares;
+}
+
+/// A move uses no restart. It needs one left all the same, since a fault may come in between.
+bool AttemptAgreement::may_move() const {
+  if (self_.phase != LauncherPhase::running || !may_restart()) return false;
+  const auto last_move = plan_.moves.find(self_.history.place);
+  if (last_move != plan_.moves.end() && best_pace_ <= kLeastGain * last_move->second) return false;
+  return std::ranges::any_of(spares(), [&](int spare) { return !is_bad(plan_.faults, spare); });
+}
+
+/// Some nodes may rightly make no step while others do, so all must have stalled.
+void AttemptAgreement::watch_steps() {
+  if (rules_.step_timeout == Duration() || progress_ != RankProgress::joined) stepped_at_ = awake_;
+  const bool is_stalled = awake_ - stepped_at_ > rules_.step_timeout;
+  has_news_ |= std::exchange(self_.is_stalled, is_stalled) != is_stalled;
+  const auto makes_no_step = [&](const Member& member) {
+    const Peer& peer = roster_[member.id()];
+    return peer.fate == Fate::succeeded ||
+           (peer.is_present && peer.status.is_well() && peer.status.is_stalled);
+  };
+  if (!is_stalled || !std::ranges::all_of(plan_.members, makes_no_step)) return;
+  note_failure(fmt::format("no rank has finished a step for {} (--step-timeout)",
+                           format_duration(rules_.step_timeout)));
+}
+
+}  // namespace landfall
