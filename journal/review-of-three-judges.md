@@ -9,7 +9,8 @@ whether the product passes without the change. The runs were made at `439afa2`, 
 | `expect-costly-engine` lets an idle engine take 1.3% | As the record of a bug, but it is a weaker judge | Not known: that needs an idle machine |
 | The soak excuses first mappings | Yes | It passes, but with no margin |
 
-All three stand. The first two are debts of the product, and should go when it is mended.
+The first two have since been undone. Seed 1 of `overhead` has 7.3% with every datagram counted, and [idle lanes sleep](bugs/idle-engine-takes-over-one-percent.md).
+The third stands, and the soak now also bounds how far any process maps beyond the owners. The rest of this entry is the review as it was.
 
 ## Deposits
 

@@ -24,7 +24,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
-| [idle-engine-takes-over-one-percent](idle-engine-takes-over-one-percent.md) | Where wake-ups are costly, an idle engine with eight lanes takes just over 1% of a core |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
 | [judges-fault-lawful-schedules](judges-fault-lawful-schedules.md) | The simulator's judges fault some schedules that keep the promises |
@@ -38,6 +37,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
+| [own-bootstrap-hides-failure](own-bootstrap-hides-failure.md) | The launcher exits with 0 after a failed job that has a Bootstrap of its own |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
@@ -192,6 +192,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [hidden-libgfortran-loses-output](hidden-libgfortran-loses-output.md) | A checkpoint skipped a static libgfortran whose symbols were hidden |
 | [host-name-within-run-name-mixes-runs](host-name-within-run-name-mixes-runs.md) | Runs named `run$r.$HOSTNAME` mixed on hosts `n1` and `n2` |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
+| [idle-engine-takes-over-one-percent](idle-engine-takes-over-one-percent.md) | Where wake-ups are costly, an idle engine with eight lanes takes just over 1% of a core |
 | [idle-spare-lets-rebooted-loop-mix](idle-spare-lets-rebooted-loop-mix.md) | A rebooted machine that heard only the spare ran member 1 in one job with the others' member 3 |
 | [inactive-request-slows-pending-send](inactive-request-slows-pending-send.md) | A wait for an inactive request made the MPI library forget a pending one |
 | [incast-on-shallow-port-taken-for-dead-link](incast-on-shallow-port-taken-for-dead-link.md) | Puts overran a slow port with a short queue, and a live link was taken for dead |

@@ -4,6 +4,9 @@
 
 **How it shows.** One link of three nodes dies, on a network with 10% loss and queues of 24 kB. The alarm comes 6.2 s later, and the error after 6.9 s (P4).
 
-**Open.** It has not been traced, and no fix has been tried. The short queues may have overflowed, which puts the error off by design.
+**Cause.** The proofs of the link's two ends go round by the third node, and are lost more often there. A gap of 0.7 s in them looks like a pause of that end, so the link's 3 s begin anew.
+With three times that allowance, two of three late errors in 1,000 schedules of `lossy_dead_link` came in time. The third was not traced.
 
-**Test.** `sim.entangled_faults.dead_link_under_loss` expects the failure. Its schedule has since shifted, so it is skipped. None of 25,000 fresh seeds shows the bug, which is too few to call it gone.
+**Open.** A longer allowance would add a real pause to a harmless cut of the link, which breaks P7.
+
+**Test.** `sim.lossy_dead_link.late_error` expects the failure. It loses a quarter of all datagrams, since at a tenth only 1 of 10,000 schedules shows it.

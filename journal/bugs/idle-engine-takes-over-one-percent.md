@@ -11,6 +11,9 @@ thirds of that in the kernel. Each lane wakes every 0.3 s to show that it is not
 **Tried and failed.** Leaving out the control thread's nap when at most one heartbeat is due. That saved 7 wake-ups a second and no
 time: 0.81% against 0.83%, the means of four runs each beside other work.
 
-**Open.** A longer sleep of the lanes would do, but puts off the error for a stuck lane by as much, and P4 matters more.
+Letting all lanes wake at the same moment gained nothing either. A longer sleep alone would put off the error for a stuck lane by as much.
 
-**Test.** `system.footprint.large` still asserts 1%. A result between 1 and 1.3% for the engine is its expected failure, and any other fails it.
+**Fix.** A lane that has slept for 0.3 s sleeps on. The control thread reads its state in `/proc` as often, and vouches for it while it is asleep and has not been called.
+Otherwise it rings the lane, which must then show itself. With 16 lanes an engine took 0.74 and 1.01% before, and 0.64 and 0.65% after, in alternating runs.
+
+**Test.** `system.footprint.large` asserts 1%, and has no expected failure any more. `system.IdleLane` stops such a lane.

@@ -19,6 +19,7 @@ With the limit for a hang at 400 s, in a copy of the judge, the first two pass e
 
 **Tried.** Nothing in code. Each obvious remedy would also let a real bug pass: a longer limit a livelock, and a pending deadline a lost wake-up.
 
-**Test.** These expect the failures: `sim.queued_vote_lost_node.slow_step_taken_for_hang`, `sim.links_in_overload.slow_step_taken_for_hang`,
+**Test.** These expect the failures: `sim.queued_vote_lost_node.slow_step_taken_for_hang`,
 `sim.entangled_faults.beat_precedes_deadline`, `sim.memory.queues_still_fill`, `sim.long_path.link_taken_for_needed` and
 `sim.overlaps.leaving_differs`. The errors of `long_confirmation` now come sooner, so its seeds pass, though the judge is as it was.
+So do `links_in_overload` 1300001107 and `entangled` 1820009613, whose schedules have shifted. They are replays now.

@@ -2,8 +2,8 @@
 
 **Open.** Only for three or more copies that come in order and about 1 s late, just as through a new queue. The error is
 then later by less than their delay, which the rule on queues allows and the simulator's judge does not
-(`sim.in_turn.strays_like_a_new_queue`, expected to fail). Nothing at the receiver tells them apart in time.
-That schedule has since shifted, so the test is skipped. None of 25,000 fresh seeds shows the bug, but nothing has removed its cause.
+(`sim.strays_in_turn.late_error`, expected to fail). Nothing at the receiver tells them apart in time.
+That suite copies every datagram, up to 5 s late. Then 12% of its errors are late, by up to 3 s. If a fifth are copied, 1% are.
 
 **Found by** the simulator (`in_turn` 910010681 and 910011521).
 

@@ -33,9 +33,7 @@ void run_overhead(std::uint64_t seed, Dice& dice, const Player& play) {
   const Outcome outcome = play(scenario);
   const std::uint64_t own = divide_up(kBlockBytes, max_payload(scenario.mtu)) * scenario.rounds *
                             kRanks * (kRanks - kRanks / nodes);
-  // Two from each node in each step, each with a probe and an acknowledgment.
-  const std::uint64_t deposits = std::uint64_t{6} * nodes * scenario.rounds;
-  const double excess = 100.0 * static_cast<double>(outcome.datagrams - own - deposits) / own;
+  const double excess = 100.0 * static_cast<double>(outcome.datagrams - own) / own;
   fmt::print("overhead: {:.1f}% in {}\n", excess, describe(scenario));
   if (excess >= 10) throw Violation("datagrams exceed the blocks' own by {:.1f}%", excess);
 }

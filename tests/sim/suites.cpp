@@ -263,6 +263,29 @@ void run_in_turn(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+/// A node's small socket overflows in a pause, so that late copies of what it has dropped come in
+/// order while the node is deaf.
+void run_strays_in_turn(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_in_turn(seed, dice, [&](Scenario scenario) {
+    scenario.weather = {.duplicate = 1, .queue_bytes = 24 << 10};
+    scenario.faults[0].type = Type::pause_node;
+    scenario.faults[1].type = Type::cut_inbound;
+    scenario.faults[0].only_lane = scenario.faults[1].only_lane = false;
+    scenario.faults[0].armed_by = 1;
+    return play(scenario);
+  });
+}
+
+/// A link dies on a network that loses a quarter of all datagrams.
+void run_lossy_dead_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_job(dice, 3, 3);
+  scenario.work = Scenario::Work::entangled;
+  scenario.weather = {.delay = 2ms, .jitter = 3ms, .reorder = 1, .loss = 0.25};
+  scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice, Type::cut_link))};
+  scenario.faults[0].length = Fault::kForever;
+  play(scenario);
+}
+
 /// Up to four harmless pauses or cuts strike one node, with only just time to be heard between
 /// them.
 void run_short_respites(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
@@ -1042,6 +1065,8 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"dying_in_overflow", 1000, run_dying_in_overflow, kLate, 4, 5500ms},
     {"overlaps", 40'000, run_overlaps},
     {"in_turn", 20'000, run_in_turn},
+    {"strays_in_turn", 2000, run_strays_in_turn, kLate, 300, 9s},
+    {"lossy_dead_link", 2000, run_lossy_dead_link, kLate, 12, 8s},
     {"short_respites", 20'000, run_short_respites},
     {"cuts_at_leaving", 2000, run_cuts_at_leaving},
     {"crowded_alarm", 2000, run_crowded_alarm},

@@ -11,10 +11,10 @@ target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_t
 
 # Runs the suites that match FILTER on every rank of a job that is started with OPTIONS.
 function(add_system_test name filter options)
-  cmake_parse_arguments(PARSE_ARGV 3 ARG "" "" "LABELS;ARGUMENTS;UNDER")
+  cmake_parse_arguments(PARSE_ARGV 3 ARG "" "" "LABELS;ARGUMENTS")
   separate_arguments(options)
   add_test(NAME system.${name}
-           COMMAND ${ARG_UNDER} ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --heap 8MiB ${options} --
+           COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --heap 8MiB ${options} --
                    $<TARGET_FILE:system_tests> --gtest_filter=${filter} ${ARG_ARGUMENTS})
   # CTest starts the costliest first. Otherwise narrow tests take each free core, and these wait.
   set_tests_properties(system.${name} PROPERTIES COST 100
@@ -103,8 +103,9 @@ set_tests_properties(system.Limits PROPERTIES RUN_SERIAL ON)
 add_system_test(Huge Huge.* "--nodes 2 --ranks-per-node 1" LABELS no-sanitizer)
 add_system_test(ManyRanks ManyRanks.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer)
 add_system_test(footprint.small Footprint.* "${two_by_two}" LABELS no-sanitizer)
-add_system_test(footprint.large Footprint.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer
-                UNDER ${CMAKE_CURRENT_SOURCE_DIR}/expect-costly-engine)
+add_system_test(footprint.large Footprint.* "--nodes 4 --ranks-per-node 16" LABELS no-sanitizer)
+add_system_test(IdleLane IdleLane.* "--nodes 1 --lanes 2" LABELS no-sanitizer)
+set_tests_properties(system.IdleLane PROPERTIES PROCESSORS 1)
 add_library(sleepy_yield MODULE sleepy_yield.cpp)
 set_tests_properties(system.footprint.small system.footprint.large PROPERTIES RUN_SERIAL ON
                      ENVIRONMENT LD_PRELOAD=$<TARGET_FILE:sleepy_yield>)

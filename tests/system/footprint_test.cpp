@@ -1,3 +1,5 @@
+#include <sys/ptrace.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -149,6 +151,29 @@ TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
     expect_idle(job, "idle engine", own_engine(), bounds.engine_wakeups);
   }
   EXPECT_EQ(count_descriptors(), descriptors_before);
+}
+
+TEST(IdleLane, NeedNotWakeAndIsMissedWhenItIsStopped) {
+  Job job(bootstrap());
+  fs::path lane;
+  ASSERT_TRUE(eventually([&] {
+    for (const fs::path& task : fs::directory_iterator(own_engine() / "task")) {
+      if (read_line(task / "comm", "") == "lane-1") lane = task;
+    }
+    return !lane.empty();
+  }));
+  EXPECT_TRUE(eventually([&] {
+    const std::int64_t sleeps = read_figure(lane / "status", "voluntary_ctxt_switches:");
+    std::this_thread::sleep_for(milliseconds(700));
+    return read_figure(lane / "status", "voluntary_ctxt_switches:") == sleeps;
+  }));
+  const pid_t thread = std::stoi(lane.filename());
+  if (ptrace(PTRACE_SEIZE, thread, 0, 0) != 0) GTEST_SKIP() << "it needs the right to trace";
+  ptrace(PTRACE_INTERRUPT, thread, 0, 0);
+  EXPECT_TRUE(fails(Code::node_silent, "lane 1 of the engine",
+                    [&] { eventually([&] { return job.world().barrier(), false; }); }));
+  for (int status = 0; waitpid(thread, &status, __WALL) == thread && WIFSTOPPED(status);)
+    ptrace(PTRACE_DETACH, thread, 0, 0);
 }
 
 }  // namespace

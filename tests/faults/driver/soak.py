@@ -43,12 +43,19 @@ def address_space(maps: str, is_rank: bool) -> Sample:
             "files": len({file for file, *_ in parts})}
 
 
+def furthest_part(maps: str) -> int:
+    """In KiB, of any rank's memory."""
+    return max((int(offset, 16) + int(end, 16) - int(start, 16)
+                for start, end, _, offset, _ in HEAP_MAPPING.findall(maps)), default=0) >> 10
+
+
 def measure(pid: int, is_rank: bool) -> Sample | None:
     try:
         sample = {"descriptors": len(os.listdir(f"/proc/{pid}/fd"))}
     except OSError:
         return None
-    sample |= address_space(processes.read(pid, "maps"), is_rank)
+    maps = processes.read(pid, "maps")
+    sample |= address_space(maps, is_rank) | {"furthest part": furthest_part(maps)}
     for size in re.findall(r"RssAnon:\s+(\d+) kB", processes.read(pid, "status")):
         sample["RssAnon"] = int(size)
     return sample if ALLOWANCE.keys() <= sample.keys() else None
@@ -86,6 +93,11 @@ def soak(trial: Trial) -> None:
     neighbours = max(Counter(rank.node for rank in run.ranks).values())
     trial.notes.append(f"{files} heap files mapped at most")
     trial.demand(files <= neighbours, "soak", f"{who} mapped {files} files of {neighbours} ranks")
+    # Nor can a part that lies beyond all that the owners have mapped.
+    furthest, who = max((sample["furthest part"], who) for who in pids for sample in samples[who])
+    beyond = furthest - max(sample["private area"] for who in pids for sample in samples[who])
+    trial.notes.append(f"{beyond} KiB mapped beyond the owners")
+    trial.demand(beyond <= ALLOWANCE["VmSize"], "soak", f"{who} mapped {beyond} KiB too far")
     for name, allowance in ALLOWANCE.items():
         most, who = max((growth(series, name), who) for who, series in samples.items())
         text = f"{name} grew by {most}{' KiB' if allowance else ''}"
