@@ -141,7 +141,9 @@ NetworkChoice::NetworkChoice(const std::vector<Offer>& offers)
   if (std::ranges::all_of(offers, &Offer::is_named))
     std::ranges::move(draw_in_order(rest, prefers_v6), std::back_inserter(candidates_));
 
-  if (!is_named_) {
+  if (is_named_) {
+    std::ranges::stable_sort(candidates_, {}, is_v6);
+  } else {
     const auto is_same = [&](const Network& each) { return agree_in(each, likeliest, &Card::ip); };
     const auto is_on_same_cards = [&](const Network& each) {
       return agree_in(each, likeliest, &Card::name);

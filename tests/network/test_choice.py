@@ -154,7 +154,8 @@ class Doctor(Switches):
         self.assertIn("neighbour table", text)
         self.switch.run("ip link set p10 down")
         self.hosts[0].run("ip link show e1")  # Makes the kernel take note at once.
-        self.assertRegex(self.doctor("--interface", "e0,e1"), "warn +interface +e1 .*without a link")
+        self.assertRegex(self.doctor("--interface", "e0,e1"),
+                         "warn +interface +e1 .*without a link")
 
     def test_finds_a_card_that_hashes_no_ports_and_a_small_neighbour_table(self):
         self.add_network(1)
@@ -163,7 +164,8 @@ class Doctor(Switches):
                  f"LD_PRELOAD={BIN.parent}/lib/libhashing_cards.so exec {LANDFALL} doctor")
         text = self.succeeds(self.start(*self.hosts[0].inside, "unshare", "--mount", "sh", "-ec",
                                         mount))
-        self.assertRegex(text, "warn +UDP hashing +e0.*\n +fix: ethtool -N e0 rx-flow-hash udp4 sdfn")
+        self.assertRegex(text,
+                         "warn +UDP hashing +e0.*\n +fix: ethtool -N e0 rx-flow-hash udp4 sdfn")
         self.assertRegex(text, "ok +UDP hashing +e1 picks")
         self.assertRegex(text, "warn +neighbour table .* 448 nodes.*\n.*gc_thresh3=8192")
 

@@ -127,6 +127,14 @@ TEST_F(Networks, NamedCardsArePairedByTheirSubnetsAndNotProbed) {
   EXPECT_EQ(description_, "a (10.0.0.0/24) and b (10.1.0.0/24)");
 }
 
+TEST_F(Networks, ANamedCardPrefersIpv4) {
+  add("a", "10.0.{0}.1");
+  add("a", "fd00::{0}");
+  name_all();
+  chosen();
+  EXPECT_EQ(description_, "a (routed, 10.0.1.1 on node 0)");
+}
+
 TEST_F(Networks, NodesWithoutACommonFamilyAreNamed) {
   add("a", "10.0.0.{0}");
   offers_[2].cards[0].ip = IpAddress(in6addr_loopback);
