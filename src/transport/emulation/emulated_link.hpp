@@ -14,6 +14,9 @@ namespace landfall {
 struct Uplink {
   NetworkProfile profile;
   std::uint64_t seed = 0;
+  /// Not 0 if an RDMA card carries the datagrams in place of a socket. Each peer then has one path,
+  /// which takes packets of this size, and what is known of the IP network does not apply.
+  int fabric_mtu = 0;
 };
 
 /// Delays, drops, copies or damages one socket's datagrams, as the network profile says.

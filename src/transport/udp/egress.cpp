@@ -19,6 +19,7 @@ Egress::Egress(const Node& node, int self, int thread, Counts& counts, const Upl
     : node_(node),
       self_(self),
       thread_(thread),
+      fabric_mtu_(uplink.fabric_mtu),
       counts_(counts),
       meter_(node.status.link_counts, node.job),
       link_(uplink, node.status.uplink_busy_until, self, thread),
@@ -33,6 +34,7 @@ void Egress::begin(Time now) {
 }
 
 Routes& Egress::routes(int peer) {
+  if (is_on_fabric()) return routes_.try_emplace(peer, fabric_balancer_, 1).first->second;
   const int node = node_of(peer);
   const int rails = std::max(node_.job.rails, 1);
   NodeStatus& status = node_.status;

@@ -38,8 +38,9 @@ class Egress {
   /// What new pieces for `peer` should be cut to. Larger ones travel in fragments.
   std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }
   void on_black_hole(int peer, const BlackHole& hole, Duration round_trip) {
-    mtus_.on_black_hole(node_of(peer), hole, round_trip, now_, pacer_);
+    if (!is_on_fabric()) mtus_.on_black_hole(node_of(peer), hole, round_trip, now_, pacer_);
   }
+  bool is_on_fabric() const { return fabric_mtu_ != 0; }
   bool is_at_standstill() const { return node_.status.is_at_standstill.load(); }
   /// Whether `peer` must be spared most full probes.
   bool spares(int peer) const {
@@ -73,6 +74,7 @@ class Egress {
  private:
   /// With the MTU that would leave IPv4 as much payload.
   PathLimits::Limit limit(int peer, int most_mtu = INT_MAX) const {
+    if (is_on_fabric()) return {fabric_mtu_, true};
     const PathLimits::Limit path = mtus_.limit(node_of(peer), now_, pacer_);
     return {std::min(path.mtu, most_mtu) - extra_header_bytes(node_.job), path.takes_trains};
   }
@@ -85,6 +87,7 @@ class Egress {
   const Node& node_;
   int self_;
   int thread_;
+  int fabric_mtu_;
   Counts& counts_;
   LinkMeter meter_;
   EmulatedLink link_;
@@ -93,6 +96,10 @@ class Egress {
   Random random_;
   Pacer pacer_;
   ProbeBudget probes_;
+  // What passes on a fabric says nothing of the rails, so nobody else sees these.
+  Links fabric_links_ = {};
+  LinkEvidence fabric_evidence_ = {};
+  RailBalancer fabric_balancer_{fabric_links_, fabric_evidence_, 1, 0};
   std::map<int, RailBalancer> balancers_;  ///< By node.
   std::map<int, Routes> routes_;           ///< By peer.
   Time now_;

@@ -124,7 +124,7 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   egress_.meter().on_receive(egress_.node_of(header.sender), header.feedback.route().rail,
                              sizeof header + datagram.payload.size());
   const bool only_pads = header.kind == Kind::probe && (header.flags & kOnlyPads) != 0;
-  if (node_.job.rails > 1 &&
+  if (node_.job.rails > 1 && !egress_.is_on_fabric() &&
       (only_pads || (header.kind <= Kind::reply && header.length > kSmallPayload)))
     speed_meter_.on_arrival(egress_.node_of(header.sender), header, socket_.now - waited);
   if (only_pads) return;
@@ -288,6 +288,7 @@ void UdpEndpoint::probe_stalls() {
 }
 
 void UdpEndpoint::on_heard(const Header& header) {
+  if (egress_.is_on_fabric()) return;
   Links& links = node_.status.links[egress_.node_of(header.sender)];
   links.rails[header.feedback.route().rail].on_heard(socket_.now);
 }
