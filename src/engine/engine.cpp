@@ -76,6 +76,8 @@ class Engine {
     status_mail_.emplace();
     status_listener_ = listen_for_status(config_.job.key);
     bulletin_file_ = make_memory_file("landfall-bulletin", sizeof(Bulletin));
+    if (config_.fabric.is_used)
+      cards_ = open_cards(segment_, RingLayout(config_.job).memory_bytes());
   }
 
   void settle_on_cores() {
@@ -106,8 +108,8 @@ class Engine {
   }
 
   EngineLoop loop(int thread, int most_reads) {
-    return {*sockets_[thread], rings_[thread], segment_.status().threads[thread],
-            config_.engine_spins, most_reads};
+    return {*sockets_[thread],    rings_[thread], segment_.status().threads[thread],
+            config_.engine_spins, most_reads,     cards_[thread].get()};
   }
 
   /// The control thread shares that of lane 0.
@@ -122,7 +124,10 @@ class Engine {
     // journal/who-gets-the-core.md.
     if (const sched_param none{}; lanes_share_cores_) sched_setscheduler(0, SCHED_BATCH, &none);
     held_lanes_.enrol(index);
-    Lane lane(node, index, uplink_);
+    std::optional<Rings> rings;
+    if (cards_[index] != nullptr)
+      rings.emplace(*cards_[index], RingLayout(node.job), node.index, node.job.socket_bytes);
+    Lane lane(node, index, uplink_, 0, rings ? &*rings : nullptr);
     loop(index, kLaneReads).run(lane, home_of(index));
     UdpSocket& socket = *sockets_[index];
     while (node.status.ending.load() == NodeStatus::Ending::none && !stop.stop_requested()) {
@@ -170,6 +175,7 @@ class Engine {
   CpuOrder lane_cpus_{};
   bool lanes_share_cores_ = false;
   std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;
+  SystemCards cards_;
   std::array<Fd, kMaxLanes + 1> rings_;
 };
 

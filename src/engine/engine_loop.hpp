@@ -9,6 +9,7 @@
 #include "base/waiting.hpp"
 #include "engine/held_lanes.hpp"
 #include "shm/doorbells.hpp"
+#include "transport/fabric/open_cards.hpp"
 #include "transport/udp/udp_socket.hpp"
 
 namespace landfall {
@@ -16,9 +17,11 @@ namespace landfall {
 /// Gives a Lane or the Control a socket, a clock and this thread, until it halts.
 class EngineLoop {
  public:
+  /// Only a lane on a fabric has a `card`.
   EngineLoop(UdpSocket& socket, const Fd& doorbell, ThreadStatus& status, bool spins,
-             int most_reads)
+             int most_reads, SystemCard* card = nullptr)
       : socket_(socket),
+        card_(card),
         doorbell_(doorbell),
         status_(status),
         spins_(spins),
@@ -91,6 +94,7 @@ class EngineLoop {
       }
     } while (socket_.may_have_more() && ++reads < most_reads_);
     if (!socket_.may_have_more()) drained_at_ = now;
+    if constexpr (requires { logic.read_rings(); }) logic.read_rings();
     const bool worked = logic.finish();
     if constexpr (requires { Logic::as_it_leaves; }) {
       send_singly<Logic>(logic.egress().pending());
@@ -98,6 +102,7 @@ class EngineLoop {
       socket_.send(logic.egress().pending());
     }
     logic.egress().clear();
+    if constexpr (requires { logic.write_rings(); }) logic.write_rings();
     return worked;
   }
 
@@ -114,12 +119,16 @@ class EngineLoop {
   }
 
   void sleep_until(Time deadline) {
-    std::array<pollfd, 2> sources{{{socket_.fd(), POLLIN, 0}, {doorbell_.get(), POLLIN, 0}}};
+    if (card_ != nullptr && !card_->prepare_to_sleep()) return;
+    std::array<pollfd, 3> sources{{{socket_.fd(), POLLIN, 0},
+                                   {doorbell_.get(), POLLIN, 0},
+                                   {card_ == nullptr ? -1 : card_->fd(), POLLIN, 0}}};
     poll_for(sources, deadline - clock_now());
     if (sources[1].revents != 0) Doorbells::answer(doorbell_);
   }
 
   UdpSocket& socket_;
+  SystemCard* card_;
   const Fd& doorbell_;
   ThreadStatus& status_;
   bool spins_;

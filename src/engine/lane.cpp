@@ -12,7 +12,8 @@ constexpr Duration kEntryTime = std::chrono::microseconds(1500);
 
 }  // namespace
 
-Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t first_number)
+Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t first_number,
+           Rings* rings)
     : node_(node),
       status_(node.status.threads[index]),
       landing_(node),
@@ -21,10 +22,16 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t firs
            {node.index, index, first_number, &landing_,
             [this](int peer, Bytes message) { return teller_.receive(peer, message); },
             [this](int peer, Bytes message) { return teller_.stake_of(peer, message); }}),
-      origin_(node, index, shm_, udp_),
+      fabric_(rings == nullptr
+                  ? nullptr
+                  : std::make_unique<FabricEndpoint>(
+                        node, *rings, uplink,
+                        UdpEndpoint::Config{node.index, index, first_number, &landing_})),
+      data_(fabric_ == nullptr ? udp_ : fabric_->protocol()),
+      origin_(node, index, shm_, data_),
       ordinary_(node, index),
       teller_(node, udp_),
-      orders_(node, index, udp_, ordinary_, teller_) {}
+      orders_(node, index, data_, ordinary_, teller_) {}
 
 void Lane::halt() {
   halted_ = true;
@@ -39,6 +46,7 @@ void Lane::begin(Time now) {
   status_.ran_at.store(now, std::memory_order_relaxed);
   if (std::exchange(resends_, false)) status_.resends.store(0);
   udp_.begin(now);
+  if (fabric_ != nullptr) data_.begin(now);
   has_orders_ = orders_.carry_out_orders();
 }
 
@@ -47,21 +55,35 @@ void Lane::receive(Bytes bytes, Duration waited) {
   udp_.receive(bytes, waited);
 }
 
+void Lane::read_rings() {
+  if (fabric_ == nullptr || halted_) return;
+  for (const Bytes bytes : fabric_->read(now_)) {
+    ordinary_.borrow(bytes);
+    data_.receive(bytes, {});  // A card does not say how long a write has lain in its ring.
+  }
+  ordinary_.flush();
+}
+
+void Lane::write_rings() {
+  if (fabric_ != nullptr && !halted_) fabric_->write(now_);
+}
+
 bool Lane::finish() {
   if (halted_) return false;
   // A rank that has yet to see this has yet to post its commit. See OrderWriter::is_closed.
-  resends_ = udp_.may_resend();
+  resends_ = data_.may_resend();
   if (resends_) status_.resends.store(1);
   has_orders_ |= orders_.carry_out_orders();
   if (has_orders_ && node_.job.crowding > 1) entering_until_ = now_ + kEntryTime;
   report();
   const bool has_votes = teller_.advance(now_);
   const bool has_requests = origin_.post_requests();
-  const bool is_busy = udp_.finish();
+  bool is_busy = udp_.finish();
+  if (fabric_ != nullptr) is_busy |= data_.finish() || fabric_->has_unread();
   // A wait that has been shown is withdrawn as soon as it ends.
   if (now_ >= next_showing_ || (!is_busy && status_.longest_wait.get().since != Time{})) {
     next_showing_ = now_ + kBeatPeriod / 2;
-    status_.longest_wait.set(udp_.longest_wait());
+    status_.longest_wait.set(longest_wait());
   }
   const bool has_copied = shm_.progress(is_busy ? kCopyBytesPerBusyPass : kCopyBytesPerPass);
   if (landing_.has_failed()) {
@@ -71,6 +93,18 @@ bool Lane::finish() {
   }
   report();
   return has_orders_ || has_votes || has_requests || is_busy || has_copied;
+}
+
+Time Lane::deadline() const {
+  if (halted_) return kNever;
+  const Time deadline = std::min(udp_.deadline(), teller_.deadline());
+  return fabric_ == nullptr ? deadline : std::min(deadline, fabric_->deadline());
+}
+
+Unanswered Lane::longest_wait() const {
+  Unanswered longest = udp_.longest_wait();
+  if (fabric_ != nullptr) longest.keep_longer(fabric_->longest_wait(now_));
+  return longest;
 }
 
 void Lane::report() {

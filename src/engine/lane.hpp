@@ -3,6 +3,7 @@
 #include "rma/landing.hpp"
 #include "rma/order_reader.hpp"
 #include "rma/origin.hpp"
+#include "transport/fabric/fabric_endpoint.hpp"
 #include "transport/shm/shm_transport.hpp"
 #include "transport/udp/udp_endpoint.hpp"
 
@@ -16,7 +17,9 @@ namespace landfall {
 /// datagram, or a wake-up.
 class Lane {
  public:
-  Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t first_number = 0);
+  /// With `rings`, its blocks and one-sided calls take those, and only votes take its socket.
+  Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t first_number = 0,
+       Rings* rings = nullptr);
 
   void begin(Time now);
   void receive(Bytes bytes, Duration waited = {});
@@ -28,16 +31,23 @@ class Lane {
     }
     ordinary_.flush();
   }
+  /// Receives what has come in the rings, if it has any.
+  void read_rings();
   /// True if the pass found work, so that another should follow at once.
   bool finish();
+  /// Likewise sends what finish() has left for them.
+  void write_rings();
 
   /// Whether ranks that share cores have just begun a step. The rest may be waiting for this core.
   bool ranks_are_entering() const { return now_ < entering_until_; }
-  /// Spinning then gains nothing, and takes cores from a network that runs in software.
-  bool is_link_bound() const { return udp_.is_link_bound(); }
+  /// Spinning then gains nothing, and takes cores from a network that runs in software. On a
+  /// fabric it cannot be known, since a wait in the peer's ring looks like one for the link.
+  bool is_link_bound() const { return fabric_ == nullptr && udp_.is_link_bound(); }
 
   Egress& egress() { return udp_.egress(); }
-  Time deadline() const { return halted_ ? kNever : std::min(udp_.deadline(), teller_.deadline()); }
+  /// That of its blocks, which is another if they take the rings.
+  Egress& data_egress() { return data_.egress(); }
+  Time deadline() const;
   /// Once true, the lane never touches a rank's memory or sends again. It should still be given
   /// its datagrams until the verdict stands.
   bool halted() const { return halted_; }
@@ -45,12 +55,15 @@ class Lane {
  private:
   void halt();
   void report();
+  Unanswered longest_wait() const;
 
   const Node& node_;
   ThreadStatus& status_;
   Landing landing_;
   ShmTransport shm_;
   UdpEndpoint udp_;
+  std::unique_ptr<FabricEndpoint> fabric_;
+  UdpEndpoint& data_;  ///< The protocol of one of those.
   Origin origin_;
   OrdinaryBlocks ordinary_;
   Teller teller_;  ///< Idle except in kTellersLane.

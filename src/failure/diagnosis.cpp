@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/format.hpp"
+#include "shm/fabric_config.hpp"
 #include "shm/names.hpp"
 
 namespace landfall {
@@ -68,6 +69,7 @@ class Diagnosis {
   std::optional<Cause> find_dead_link() const {
     for (const Vitals::Wait& wait : lease_.vitals().waits()) {
       if (!lease_.shows_dead_link(wait, limit_)) continue;
+      if (wait.is_on_fabric) return blame_fabric(wait.node);
       return blame_node(wait.node, "has not answered full-size datagrams from node {}",
                         node_.index);
     }
@@ -92,6 +94,17 @@ class Diagnosis {
   Cause blame_solitude(int next) const {
     if (node_.job.nodes == 2) return blame_node(next, "has been silent to node {}", node_.index);
     return blame_node(node_.index, "is cut off: it has heard neither node {} nor any other", next);
+  }
+
+  Cause blame_fabric(int node) const {
+    if (const std::optional<Cause> failed = node_.status.failed_write.get();
+        failed && failed->node == node)
+      return *failed;
+    return {
+        Code::node_silent, -1, node,
+        to_text(fmt::format(
+            "{} has not answered node {} on the fabric for {}, though its heartbeats arrive",
+            name_node(node_.job, node), node_.index, format_duration(limit_ + kCardsPatience)))};
   }
 
   Cause blame_pause(int rank, Duration length) const {

@@ -127,7 +127,7 @@ std::vector<Vitals::Wait> Vitals::waits() const {
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
     const Unanswered wait = node_.status.threads[lane].longest_wait.get();
     if (wait.since != Time{} && is_fresh(lane_ran_at(lane)))
-      waits.push_back({wait.node, uptime_.since(wait.since)});
+      waits.push_back({wait.node, uptime_.since(wait.since), wait.is_on_fabric});
   }
   return waits;
 }

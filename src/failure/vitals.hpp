@@ -14,6 +14,7 @@ class Vitals {
   struct Wait {
     int node;
     Duration length;
+    bool is_on_fabric = false;
   };
 
   /// A rank did not run while its engine did. The times are on the job's wall clock.

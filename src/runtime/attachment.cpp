@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "base/patience.hpp"
 #include "runtime/engine_start.hpp"
+#include "runtime/fabric_start.hpp"
 #include "runtime/on_all_ranks.hpp"
 #include "runtime/rail_choice.hpp"
 #include "shm/handover.hpp"
@@ -95,18 +96,21 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
     return to_answer(mine.port) + (engine ? to_answer(engine->announcement()) : "");
   });
   const auto nodes = read_leaders<Announcement>(bound, topology);
+  check_transports(nodes);
   std::vector<std::uint16_t> rank_ports;
   for (const std::string& answer : bound) {
     Bytes bytes = std::as_bytes(std::span(answer));
     rank_ports.push_back(take<std::uint16_t>(bytes).value());
   }
-  on_all_ranks(bootstrap, topology, [&] {
+  const std::vector<std::string> cards = on_all_ranks(bootstrap, topology, [&] {
     // Closing the listener tells the node's other ranks that an engine has not started.
     if (auto starting = std::exchange(engine, std::nullopt)) starting->spawn(nodes, rank_ports);
     connect(attachment, nodes[place.node].listener, place, settings.startup_timeout,
             join_limit(settings, nodes) / 2);
-    return std::string();
+    return place.local == 0 ? describe_cards(*attachment.segment) : std::string();
   });
+  if (nodes[0].uses_fabric)
+    learn_cards(cards, topology.leaders, *attachment.segment, place.local == 0);
   bootstrap.joined();
   for (const LocalRank& neighbour : attachment.segment->ranks())
     attachment.neighbours.emplace_back(Fd(), neighbour.queues->pid);

@@ -12,6 +12,7 @@
 
 #include "base/engine_exit.hpp"
 #include "base/version.hpp"
+#include "runtime/fabric_start.hpp"
 #include "settings/interface_choice.hpp"
 #include "shm/handover.hpp"
 
@@ -163,11 +164,13 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology,
     sockets_.push_back(std::move(bound.socket));
   }
   announcement_.socket_bytes = capacity_of(sockets_.back(), ip.is_loopback() && settings.offload);
+  announce_transport(settings, announcement_);
 }
 
 void EngineStart::spawn(const std::vector<Announcement>& nodes,
                         std::span<const std::uint16_t> rank_ports) {
-  const Fd segment = Segment::create(topology_.local_ranks);
+  const int cards = settings_.uses_fabric ? topology_.lanes * static_cast<int>(nodes.size()) : 0;
+  const Fd segment = Segment::create(topology_.local_ranks, cards);
   const Segment mapped(segment);
   configure(mapped.config(), nodes);
   std::ranges::copy(rank_ports, mapped.config().rank_ports.begin());
@@ -219,6 +222,7 @@ void EngineStart::configure(EngineConfig& config, const std::vector<Announcement
   config.network = settings_.network;
   config.seed = settings_.seed;
   config.offload = settings_.offload;
+  config.fabric = fabric_config_of(settings_);
   config.cpus = topology_.cpus;
   config.card_cpus = card_cpus_;
   config.ranks_are_bound = topology_.ranks_are_bound;

@@ -14,6 +14,7 @@ struct Announcement {
   int mtu;
   std::uint64_t listener;
   std::uint64_t socket_bytes;
+  bool uses_fabric;
   // Those of node 0 count for the job.
   JobKey key;
   Driver driver;

@@ -44,6 +44,11 @@ Driver parse_driver(Text text) {
   throw Error(Code::invalid_argument, fmt::format("'{}' is neither lanes nor ranks", text));
 }
 
+bool is_fabric(Text transport) {
+  if (transport == "udp" || transport == "fabric") return transport == "fabric";
+  throw Error(Code::invalid_argument, fmt::format("'{}' is neither udp nor fabric", transport));
+}
+
 std::string parse_folder(Text text) {
   std::error_code error;
   // Without a final slash.
@@ -60,6 +65,13 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      "Network cards, by names, addresses or subnets, such as eth0,eth1 or 10.1.0.0/16 (default: "
      "loopback on one machine, else the fastest that join all nodes)",
      [](Settings& s, Text text) { s.interface = parse_interface_list(text); }},
+    {"LANDFALL_TRANSPORT", "--transport", "udp|fabric", "udp",
+     "What carries blocks and one-sided calls between nodes; fabric is RDMA through libfabric",
+     [](Settings& s, Text text) { s.uses_fabric = is_fabric(text); }},
+    {"LANDFALL_PROVIDER", "--provider", "NAME", "",
+     "libfabric's provider for --transport fabric, such as verbs or tcp (default: its first for "
+     "the interface)",
+     [](Settings& s, Text text) { s.provider = text; }},
     {"LANDFALL_PORT", "--port", "BASE", "",
      "First UDP port; a machine takes lanes + 1 for each engine, and one for each rank (default: "
      "any free ports)",

@@ -28,6 +28,8 @@ struct Settings {
   std::vector<int> engine_cpus;           ///< ENGINE_CPUS
   int lanes = 0;                          ///< LANES
   Driver driver{};                        ///< DRIVER
+  bool uses_fabric = false;               ///< TRANSPORT
+  std::string provider;                   ///< PROVIDER
   int radix = 0;                          ///< RADIX
   bool offload = false;                   ///< OFFLOAD
   std::uint64_t socket_buffer_bytes = 0;  ///< SOCKET_BUFFER: what to ask for.

@@ -50,6 +50,7 @@ class FirstCause {
 struct Unanswered {
   Time since;
   int node = 0;
+  bool is_on_fabric = false;
 
   void keep_longer(const Unanswered& other) {
     if (since == Time{} || (other.since != Time{} && other.since < since)) *this = other;
@@ -61,13 +62,15 @@ class SharedUnanswered {
  public:
   void set(const Unanswered& wait) {
     node_.store(wait.node, std::memory_order_relaxed);
+    is_on_fabric_.store(wait.is_on_fabric, std::memory_order_relaxed);
     since_.store(wait.since, std::memory_order_relaxed);
   }
-  Unanswered get() const { return {since_.load(), node_.load()}; }
+  Unanswered get() const { return {since_.load(), node_.load(), is_on_fabric_.load()}; }
 
  private:
   std::atomic<Time> since_;
   std::atomic<int> node_;
+  std::atomic<bool> is_on_fabric_;
 };
 
 /// What an engine shows its ranks every kBeatPeriod.
@@ -121,7 +124,8 @@ struct NodeStatus {
   std::atomic<std::uint32_t> ended_local;  ///< 1 + the first local rank whose process ended, or 0.
   Cause cause;                             ///< Valid once `ending` is failed.
   std::atomic<bool> is_agreed;             ///< Valid with `cause`. See FailureAgreement::is_agreed.
-  FirstCause first_cause;  ///< For ranks whose engine does not live to set `ending`.
+  FirstCause first_cause;   ///< For ranks whose engine does not live to set `ending`.
+  FirstCause failed_write;  ///< On the fabric. It is the cause if that link is found dead.
   /// A lane has not halted, or a rank has given up, so the engine must die before ranks report.
   std::atomic<std::uint32_t> engine_must_die;
   alignas(kCacheLine) std::atomic<EngineBeat> beat;

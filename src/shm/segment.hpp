@@ -3,6 +3,7 @@
 #include "base/home_core.hpp"
 #include "base/mapping.hpp"
 #include "base/network_profile.hpp"
+#include "shm/fabric_config.hpp"
 #include "shm/node.hpp"
 #include "shm/rails.hpp"
 
@@ -29,6 +30,7 @@ struct EngineConfig {
   NetworkProfile network;
   std::uint64_t seed;
   bool offload;
+  FabricConfig fabric;
   std::uint64_t streaming_bytes;  ///< A receive area this large is written past the cache.
   std::uint64_t staging_bytes;    ///< What a rank stages, unless a long path needs more.
   CpuSet cpus;           ///< Where the machine's ranks, or the engines that they name, may run.
@@ -47,12 +49,13 @@ struct EngineConfig {
   bool ranks_yield;            ///< They share cores, and only watch their bells while they spin.
 };
 
-/// The memory that a node's processes share: the configuration, the status, and a queues for each
-/// rank.
+/// The memory that a node's processes share: the configuration, the status, queues for each
+/// rank, and on a fabric the addresses of the job's `cards`, one for each lane of each node.
 class Segment {
  public:
-  static Fd create(int local_ranks) {
-    return make_memory_file("landfall-node", sizeof(Front) + local_ranks * sizeof(RankQueues));
+  static Fd create(int local_ranks, int cards = 0) {
+    return make_memory_file("landfall-node", sizeof(Front) + local_ranks * sizeof(RankQueues) +
+                                                 cards * sizeof(CardAddress));
   }
 
   explicit Segment(const Fd& file) : mapping_(file) {}
@@ -60,6 +63,12 @@ class Segment {
   EngineConfig& config() const { return front().config; }
   NodeStatus& status() const { return front().status; }
   RankQueues& queues(int local) const { return reinterpret_cast<RankQueues*>(&front() + 1)[local]; }
+  /// By lane. The engine enters its own, and the node's first rank the others' before it joins.
+  std::span<CardAddress> card_addresses(int node) const {
+    const std::size_t lanes = config().job.lanes;
+    return {reinterpret_cast<CardAddress*>(&queues(0) + config().local_ranks) + node * lanes,
+            lanes};
+  }
   /// Without their memories.
   std::vector<LocalRank> ranks() const {
     std::vector<LocalRank> all;

@@ -5,6 +5,7 @@ add_library(simulator OBJECT campaign.cpp data_path_suites.cpp engine.cpp failur
                              network.cpp hearing.cpp idle_talk.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp
                              cards.cpp card_suites.cpp)
+target_sources(simulator PRIVATE fabric.cpp fabric_suites.cpp)
 target_link_libraries(simulator PUBLIC landfall_lane landfall_progress PRIVATE CLI11::CLI11)
 
 add_executable(simulate)
@@ -65,6 +66,11 @@ add_simulation(dead_paths 1 200)
 add_simulation(returning_card 1 4)
 set_property(TEST sim.returning_card.1 APPEND PROPERTY LABELS no-sanitizer)
 add_simulation(stalled_lanes 1 300)
+add_simulation(fabric 1 200)
+add_simulation(fabric_faults 1 200)
+add_simulation(dead_fabric 1 150)
+add_simulation(spoilt_rings 1 40)
+add_simulation(calm_fabric 1 60)
 add_simulation(lent_pages 2 200)
 add_simulation(sliced_sums 3 100)
 set_property(TEST sim.sliced_sums.2 sim.sliced_sums.3 APPEND PROPERTY LABELS no-sanitizer)

@@ -25,8 +25,12 @@ class Driven final : public EngineThread {
         stage_(engine.stage_),
         thread_(thread),
         socket_(socket_bytes(),
-                [this](Time arrival) { run_after(std::max(arrival, naps_until_)); }),
-        logic_(std::in_place, std::forward<Arguments>(arguments)...) {
+                [this](Time arrival) { run_after(std::max(arrival, naps_until_)); }) {
+    if constexpr (kIsLane) {
+      logic_.emplace(std::forward<Arguments>(arguments)..., open_rings());
+    } else {
+      logic_.emplace(std::forward<Arguments>(arguments)...);
+    }
     engine.network_.bind(engine.node_.index, thread, socket_);
     wake();
   }
@@ -44,6 +48,16 @@ class Driven final : public EngineThread {
   std::uint64_t socket_bytes() const {
     const Scenario& scenario = stage_.scenario;
     return kIsLane || scenario.weather.queue_bytes != 0 ? sim::socket_bytes(scenario) : 4 << 20;
+  }
+
+  /// Null without a fabric.
+  Rings* open_rings() {
+    const Scenario& scenario = stage_.scenario;
+    if (scenario.ring_bytes == 0) return nullptr;
+    const RingLayout layout(scenario.nodes, scenario.ring_bytes, std::min(scenario.mtu, 9000));
+    port_ = &engine_.fabric_.add_port(engine_.node_.index, thread_, layout.memory_bytes(),
+                                      [this] { run_after(stage_.now()); });
+    return &rings_.emplace(*port_, layout, engine_.node_.index, scenario.credit_bytes);
   }
 
   void run_after(Time reason) {
@@ -114,7 +128,24 @@ class Driven final : public EngineThread {
         logic_->receive(*packet, waited);
       }
     }
+    if constexpr (kIsLane) {
+      if (rings_) {
+        logic_->read_rings();
+        engine_.on_landing();
+      }
+    }
     return count != 0;
+  }
+
+  void write_rings() {
+    if (!rings_ || logic_->halted()) return;
+    for (const Outgoing& datagram : logic_->data_egress().pending()) {
+      busy_for_ += 300ns + Duration(datagram.size() / 8);
+      engine_.on_read(datagram);
+      engine_.network_.watch_fabric(engine_.node_.index, datagram);
+    }
+    logic_->write_rings();
+    woken_ |= port_->has_events();
   }
 
   void send() {
@@ -130,6 +161,7 @@ class Driven final : public EngineThread {
     }
     sent_ = 0;
     logic_->egress().clear();
+    if constexpr (kIsLane) write_rings();
     const Time done = stage_.now() + std::exchange(busy_for_, 1us);
     if (worked_ || woken_) {
       next_ = Part::begin;
@@ -156,6 +188,8 @@ class Driven final : public EngineThread {
   Stage& stage_;
   int thread_;
   Socket socket_;
+  Fabric::Port* port_ = nullptr;
+  std::optional<Rings> rings_;
   std::optional<Logic> logic_;
   Part next_ = Part::asleep;
   bool woken_ = false;
@@ -166,10 +200,11 @@ class Driven final : public EngineThread {
   Duration busy_for_{};
 };
 
-Engine::Engine(Stage& stage, Network& network, const JobMap& job, int index,
+Engine::Engine(Stage& stage, Network& network, Fabric& fabric, const JobMap& job, int index,
                std::vector<LocalRank> ranks)
     : stage_(stage),
       network_(network),
+      fabric_(fabric),
       clock_offset_(stage.scenario.first_microsecond * 1us +
                     (index % 3 == 2 ? stage.dice.up_to(100h) : 0us)),
       node_{job, index, *status_.as<NodeStatus>(), *this, std::move(ranks)} {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "fabric.hpp"
 #include "network.hpp"
 #include "pages.hpp"
 
@@ -12,7 +13,7 @@ class EngineThread;
 /// One node's engine: the production lanes and control, each on a simulated thread.
 class Engine final : public Waker {
  public:
-  Engine(Stage& stage, Network& network, const JobMap& job, int index,
+  Engine(Stage& stage, Network& network, Fabric& fabric, const JobMap& job, int index,
          std::vector<LocalRank> ranks);
   ~Engine() override;
 
@@ -42,6 +43,7 @@ class Engine final : public Waker {
 
   Stage& stage_;
   Network& network_;
+  Fabric& fabric_;
   Duration clock_offset_;
   Pages status_{sizeof(NodeStatus)};
   Node node_;

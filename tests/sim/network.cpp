@@ -84,13 +84,7 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   const bool is_idle = (is_rank || thread == kTellersLane) &&
                        std::ranges::any_of(stage_.scenario.faults, &Fault::is_partial) &&
                        (is_rank ? idle_talk_ : tellers_idle_talk_).includes(datagram);
-  if (cut != nullptr && cut->is_partial() && header.kind < Kind::heartbeat) {
-    // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
-    if (header.kind != Kind::ack || ++lost_acks_ > 1) {
-      extend(stage_.link_losses[cut->link()], stage_.now(), weather);
-      if (!is_idle) extend(stage_.link_needs[cut->link()], stage_.now(), weather);
-    }
-  }
+  note_loss(cut, header.kind, is_idle);
   if (cut != nullptr || dice.chance(weather.loss)) return stage_.record("  lost");
   if (std::cmp_greater(datagram.size() + kIpAndUdpHeaders, weather.path_mtu))
     return stage_.record("  too large");
@@ -114,6 +108,31 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   if (from != 0 || weather.slow_rate_out == 0) return deliver(socket, arrival, std::move(packet));
   outward_queue_.push({arrival, to, &socket, std::move(packet)});
   stage_.run_by(*this, arrival);
+}
+
+void Network::note_loss(const Fault* cut, Kind kind, bool is_idle) {
+  const Weather& weather = stage_.scenario.weather;
+  if (cut != nullptr && cut->is_partial() && kind < Kind::heartbeat) {
+    // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
+    if (kind != Kind::ack || ++lost_acks_ > 1) {
+      extend(stage_.link_losses[cut->link()], stage_.now(), weather);
+      if (!is_idle) extend(stage_.link_needs[cut->link()], stage_.now(), weather);
+    }
+  }
+}
+
+void Network::watch_fabric(int from, const Outgoing& datagram) {
+  // The network profile may have damaged the kind of one that is sealed.
+  if (datagram.header.kind == Kind::message && !datagram.is_sealed)
+    throw Violation("a vote takes the fabric");
+  note_loss(find_fabric_cut(from, datagram.peer), datagram.header.kind, false);
+}
+
+const Fault* Network::find_fabric_cut(int from, int to) const {
+  const auto found = std::ranges::find_if(cuts_, [&](const Cut& cut) {
+    return stage_.now() < cut.until && cut.fault.drops(from, to, false, stage_.scenario.node_of);
+  });
+  return found == cuts_.end() ? nullptr : &found->fault;
 }
 
 void Network::act() {
@@ -202,7 +221,7 @@ const Fault* Network::find_cut(int from, int to, std::size_t bytes, bool behind_
   const auto found = std::ranges::find_if(cuts_, [&](const Cut& cut) {
     const bool lies_behind = from == 0 && scenario.weather.slow_rate_out != 0 &&
                              !cut.fault.is_partial() && scenario.node_of[cut.fault.rank] != 0;
-    return lies_behind == behind_port && stage_.now() < cut.until &&
+    return lies_behind == behind_port && !cut.fault.only_fabric && stage_.now() < cut.until &&
            cut.fault.drops(from, to, std::cmp_greater(bytes + kIpAndUdpHeaders, cut.fault.mtu),
                            scenario.node_of);
   });

@@ -64,6 +64,10 @@ class Network final : Actor {
   void send(int from, int thread, const Outgoing& datagram);
   void cut(const Fault& fault);
   const Cards& cards() const { return cards_; }
+  /// A fabric has no path that drops only large packets.
+  const Fault* find_fabric_cut(int from, int to) const;
+  /// Tells the judges if a datagram that a lane gives to its rings needs a dead link.
+  void watch_fabric(int from, const Outgoing& datagram);
 
   /// How many datagrams have found their socket full.
   std::uint64_t overflows() const;
@@ -98,6 +102,7 @@ class Network final : Actor {
 
   void act() override;
   const Fault* find_cut(int from, int to, std::size_t bytes, bool behind_port) const;
+  void note_loss(const Fault* cut, Kind kind, bool is_idle);
   void deliver(Socket& socket, Time arrival, Packet packet);
   std::optional<Time> cross_uplink(int from, int to, std::size_t bytes);
   std::optional<Time> pass_shallow_ports(int from, int to, Time time, std::size_t bytes);

@@ -143,6 +143,7 @@ std::string describe(const Scenario& scenario) {
       weather.stall, scenario.profile.rate);
   if (scenario.driver() != Driver::automatic)
     text += scenario.driver() == Driver::lanes ? "; lanes drive" : "; ranks drive";
+  if (scenario.ring_bytes != 0) text += fmt::format("; rings of {} bytes", scenario.ring_bytes);
   if (scenario.forced_crowding)
     text += fmt::format("; ranks to a core: {}", *scenario.forced_crowding);
   if (weather.path_mtu < scenario.mtu) text += fmt::format("; a path MTU of {}", weather.path_mtu);

@@ -76,6 +76,8 @@ struct Fault {
   bool is_punctual = false;    ///< It does not wait for a moment after that.
   bool with_the_last = false;  ///< It strikes together with the fault before it instead.
   bool only_lane = false;  ///< Of pause_engine: the first lane is stuck, and the other threads run.
+  bool only_fabric = false;    ///< Of a cut: datagrams still pass.
+  bool fails_writes = false;   ///< Of a cut: cards give up at once.
   bool is_starvation = false;  ///< Of a pause: P6 binds its node all the same.
 
   std::pair<int, int> link() const { return {rank, other}; }
@@ -117,6 +119,7 @@ struct Scenario {
   int radix = 2;
   int mtu = 1500;
   std::uint64_t credit_bytes = 1 << 20;
+  std::uint64_t ring_bytes = 0;  ///< If not 0, lanes carry their data on a fabric.
   std::uint64_t first_number = 0;
   std::uint64_t first_step = 1;
   std::uint64_t first_microsecond = 0;

@@ -5,6 +5,7 @@
 
 #include "card_suites.hpp"
 #include "data_path_suites.hpp"
+#include "fabric_suites.hpp"
 #include "failure/contacts.hpp"
 #include "shm/job_map.hpp"
 #include "stage.hpp"
@@ -1113,6 +1114,11 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"suspension", 2000, run_suspension},
     {"prompt", 2000, run_prompt},
     {"stalled_lanes", 10'000, run_stalled_lanes},
+    {"fabric", 10'000, run_fabric},
+    {"fabric_faults", 10'000, run_fabric_faults},
+    {"dead_fabric", 5000, run_dead_fabric},
+    {"spoilt_rings", 2000, run_spoilt_rings},
+    {"calm_fabric", 2000, run_calm_fabric},
     {"lent_pages", 20'000, run_lent_pages},
     {"sliced_sums", 20'000, run_sliced_sums},
     {"pencils", 20'000, run_pencils},

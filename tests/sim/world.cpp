@@ -54,6 +54,7 @@ class World final : Actor {
         heaps_(memory_.bytes().data(), script_.memory_bytes()),
         judges_(stage_, script_, heaps_),
         network_(stage_),
+        fabric_(stage_, network_),
         pending_(scenario.faults) {
     stage_.on_moment = [this](int node) { on_moment(node); };
     for (int node = 0; node < job_.nodes; ++node) add_engine(node);
@@ -119,7 +120,8 @@ class World final : Actor {
     for (int rank = 0; rank < job_.ranks; ++rank) {
       if (job_.places[rank].node == node) locals.push_back(local_rank(rank));
     }
-    Engine& engine = engines_.emplace_back(stage_, network_, job_, node, std::move(locals));
+    Engine& engine =
+        engines_.emplace_back(stage_, network_, fabric_, job_, node, std::move(locals));
     engine.on_landing = [this, node] { judges_.letters.on_landing(node); };
     engine.on_read = [this](const Outgoing& datagram) {
       const std::uint64_t offset =
@@ -233,6 +235,7 @@ class World final : Actor {
   ProcessMemory own_memory_{ProcessMemory::open_own()};
   Judges judges_;
   Network network_;
+  Fabric fabric_;
   std::deque<Engine> engines_;
   std::deque<Rank> ranks_;
 

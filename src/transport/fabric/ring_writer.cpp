@@ -1,0 +1,62 @@
+#include "transport/fabric/ring_writer.hpp"
+
+namespace landfall {
+
+void RingWriter::add(const Outgoing& datagram) {
+  std::byte* place = waiting_.empty() ? reserve(datagram.size()) : nullptr;
+  if (place == nullptr) {
+    if (waiting_bytes_ >= most_waiting_) return;
+    waiting_.push({std::make_unique_for_overwrite<std::byte[]>(datagram.size()), datagram.size()});
+    waiting_bytes_ += datagram.size();
+    place = waiting_.back().bytes.get();
+  }
+  const Header header = datagram.sealed_header();
+  std::memcpy(place, &header, sizeof header);
+  if (!datagram.payload.empty())
+    std::memcpy(place + sizeof header, datagram.payload.data(), datagram.payload.size());
+}
+
+void RingWriter::refill() {
+  while (!waiting_.empty() && !has_full_frame()) {
+    std::byte* place = reserve(waiting_.front().size);
+    if (place == nullptr) return;
+    const Waiting oldest = waiting_.pop();
+    waiting_bytes_ -= oldest.size;
+    std::memcpy(place, oldest.bytes.get(), oldest.size);
+  }
+}
+
+std::byte* RingWriter::reserve(std::size_t bytes) {
+  const std::uint64_t unsent = frames_.empty() ? end_ : frames_.front().position;
+  const std::uint64_t limit = std::min(returned(), unsent) + kRingCells;
+  const auto fits_in = [&](const Frame& frame) {
+    return frame.bytes + bytes <= layout_.room_at(frame.position, limit - frame.position);
+  };
+  if (next() == nullptr || !fits_in(frames_.back())) {
+    const Frame empty{.position = end_, .bytes = sizeof(FrameSize)};
+    if (!fits_in(empty)) return nullptr;
+    frames_.push(empty);
+  }
+  Frame& frame = frames_.back();
+  std::byte* start = mirror_ + layout_.offset_of(frame.position);
+  frame.bytes += bytes;
+  frame.cells = divide_up(frame.bytes, layout_.cell_bytes());
+  end_ = frame.position + frame.cells;
+  std::memcpy(start, &frame.bytes, sizeof frame.bytes);
+  return start + frame.bytes - bytes;
+}
+
+void RingWriter::on_sent(Label frame) {
+  for (std::size_t i = 0; i < written_; ++i)
+    frames_[i].is_sent |= frame.position_beyond(frames_[i].position) == 0;
+  for (; !frames_.empty() && frames_.front().is_sent; --written_) frames_.pop();
+}
+
+void RingWriter::on_arrived(Label label) {
+  const bool is_alone = label.cells() == 0;
+  const std::uint64_t quarters = is_alone ? label.total_beyond(alone_) : label.quarters();
+  // A return that a later one has overtaken seems to give more than was ever written.
+  if (returned() + quarters * kQuarterCells <= end_) (is_alone ? alone_ : in_frames_) += quarters;
+}
+
+}  // namespace landfall

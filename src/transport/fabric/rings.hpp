@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "transport/fabric/card.hpp"
+#include "transport/fabric/ring_reader.hpp"
+#include "transport/fabric/ring_writer.hpp"
+
+namespace landfall {
+
+/// Carries one lane's datagrams by RMA writes, as UdpSocket does by UDP. It owns no thread or
+/// clock.
+class Rings {
+ public:
+  /// The first write that has failed. Nothing more goes to a peer after one has.
+  struct Failure {
+    int peer = 0;
+    Time time;
+    std::string reason;
+  };
+
+  /// The card's memory has the size that `layout` asks for. `credit_bytes` is about the most that
+  /// the protocol has on its way to one peer.
+  Rings(Card& card, const RingLayout& layout, int self, std::uint64_t credit_bytes);
+
+  int mtu() const { return layout_.mtu(); }
+
+  /// What has arrived, without waiting. Valid until the next call.
+  std::span<const Bytes> receive(Time now);
+  /// Whether the last receive() has left frames unread.
+  bool has_more() const { return !arrivals_.empty(); }
+  /// It also writes what had to wait, and returns what was read. So it must end every pass.
+  void send(std::span<const Outgoing> datagrams, Time now);
+
+  /// When to offer the card a write again that it has refused.
+  Time deadline() const { return deadline_; }
+  const std::optional<Failure>& failure() const { return failure_; }
+
+ private:
+  struct Link {
+    int peer;
+    RingWriter writer;
+    RingReader reader = {};
+    int unsent_writes = 0;  ///< That the card has taken.
+    Time refused_since = kNever;
+    Time retry_at = {};
+    bool is_listed = false;  ///< In busy_.
+    bool has_failed = false;
+  };
+
+  /// The next send() looks at it.
+  Link& touch(int peer);
+  void on_event(const Card::Event& event, Time now);
+  /// Returns how much of `room` the frame has taken.
+  std::size_t read_frame(Label label, std::span<std::byte> room);
+  void flush(Link& link, Time now);
+  bool write_frame(Link& link, Time now);
+  bool write(Link& link, const Card::Write& write, Time now);
+
+  Card& card_;
+  RingLayout layout_;
+  int self_;
+  std::uint64_t most_waiting_;
+  std::vector<std::unique_ptr<Link>> links_;  ///< By peer. Null until it is needed.
+  std::vector<Link*> busy_;
+  Time deadline_ = kNever;
+  std::optional<Failure> failure_;
+
+  Queue<std::uint32_t> arrivals_;  ///< The labels of unread frames.
+  std::vector<std::byte> inlet_;
+  std::vector<Bytes> received_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,128 @@
+#include "fabric.hpp"
+
+#include "transport/fabric/ring_layout.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using Kind = Card::Event::Kind;
+
+/// A card tries a cut link again after twice as long each time, but at least this often.
+constexpr Duration kLongestRetry = 500ms;
+
+}  // namespace
+
+std::span<const Card::Event> Fabric::Port::poll() {
+  polled_.clear();
+  for (int most = fabric_.stage_.dice.one_of({1, 8, 64}); most > 0 && has_events(); --most) {
+    const Event& event = polled_.emplace_back(events_.front());
+    events_.pop_front();
+    if (event.kind == Kind::arrived)
+      unread_.remove_if([&](const Unread& each) { return each.label == event.label; });
+  }
+  return polled_;
+}
+
+void Fabric::Port::report(const Event& event) {
+  events_.push_back(event);
+  on_event_();
+}
+
+Fabric::Port& Fabric::add_port(int node, int lane, std::size_t bytes,
+                               std::function<void()> on_event) {
+  return ports_.try_emplace({node, lane}, *this, node, lane, bytes, std::move(on_event))
+      .first->second;
+}
+
+void Fabric::act() {
+  while (!deeds_.empty() && deeds_.begin()->first <= stage_.now())
+    deeds_.extract(deeds_.begin()).mapped()();
+  if (!deeds_.empty()) stage_.run_by(*this, deeds_.begin()->first);
+}
+
+void Fabric::after(Duration time, std::function<void()> deed) {
+  deeds_.emplace(stage_.now() + time, std::move(deed));
+  stage_.run_by(*this, stage_.now() + time);
+}
+
+Duration Fabric::draw_delay() {
+  const Weather& weather = stage_.scenario.weather;
+  return stage_.dice.chance(weather.reorder) ? stage_.dice.up_to(weather.jitter) / 2 : Duration{};
+}
+
+bool Fabric::post(Port& source, const Card::Write& write) {
+  Dice& dice = stage_.dice;
+  const Time connected_at =
+      source.connected_at_.try_emplace(write.peer, stage_.now() + dice.up_to(2ms)).first->second;
+  if (stage_.now() < connected_at || dice.chance(stage_.scenario.weather.stall)) return false;
+  stage_.record("node {} lane {} writes {} bytes to {} at {}: label {:x}", source.node_,
+                source.lane_, write.bytes, write.peer, write.to, write.label);
+
+  Port& target = ports_.at({write.peer, source.lane_});
+  if (!fits(write.from, write.bytes, source.memory().size()) ||
+      !fits(write.to, write.bytes, target.memory().size()))
+    throw Violation("rings: node {} writes beyond a card's memory", source.node_);
+  if (const Extent place{write.to, write.bytes}; place.bytes != RingLayout::kSpareBytes) {
+    for (const Port::Unread& unread : target.unread_) {
+      if (overlap(unread.place, place))
+        throw Violation("rings: node {} writes over what {} has yet to read", source.node_,
+                        write.peer);
+    }
+    target.unread_.push_back({place, write.label});
+  }
+  const Bytes bytes = source.memory().subspan(write.from, write.bytes);
+  const Transfer transfer{&source, &target, write, {bytes.begin(), bytes.end()}, stage_.now()};
+  after(draw_delay(), [this, transfer] { depart(transfer); });
+  return true;
+}
+
+void Fabric::depart(const Transfer& transfer) {
+  Port& source = *transfer.source;
+  const Card::Write& write = transfer.write;
+  // Later writes wait for the same try as the first that was lost.
+  Time& retry_at = source.retry_at_[write.peer];
+  if (const Fault* cut = network_.find_fabric_cut(source.node_, write.peer)) {
+    if (cut->fails_writes) return source.report({Kind::failed, write.peer, write.label, "cut"});
+    if (retry_at <= stage_.now())
+      retry_at =
+          stage_.now() + std::clamp<Duration>(stage_.now() - transfer.posted, 10ms, kLongestRetry);
+  }
+  if (stage_.now() < retry_at)
+    return after(retry_at - stage_.now(), [this, transfer] { depart(transfer); });
+  const Duration way = stage_.scenario.weather.delay;
+  // Some cards say so once they have read a write. Others may read it again until it is
+  // acknowledged.
+  after(stage_.dice.one_of({0, 2}) * way + draw_delay(), [transfer] { complete(transfer); });
+  after(way, [this, transfer] { land(transfer); });
+}
+
+void Fabric::complete(const Transfer& transfer) {
+  Port& source = *transfer.source;
+  const Card::Write& write = transfer.write;
+  if (std::memcmp(transfer.bytes.data(), &source.memory()[write.from], write.bytes) != 0)
+    throw Violation("rings: node {} has changed what its card had yet to read", source.node_);
+  source.report({Kind::sent, write.peer, write.label});
+}
+
+void Fabric::land(const Transfer& transfer) {
+  Dice& dice = stage_.dice;
+  const std::size_t size = transfer.bytes.size();
+  const std::size_t middle = dice.below(size);
+  const bool is_repeated = dice.chance(stage_.scenario.weather.duplicate);
+  store(transfer, middle, size);
+  after(draw_delay(), [transfer, middle, is_repeated] {
+    store(transfer, 0, middle);
+    for (int times = is_repeated ? 2 : 1; times > 0; --times)
+      transfer.target->report({.label = transfer.write.label});
+  });
+  if (!is_repeated) return;
+  after(dice.scale(500'000) * 10us,
+        [transfer, from = dice.one_of({0UL, middle}), size] { store(transfer, from, size); });
+}
+
+void Fabric::store(const Transfer& transfer, std::size_t from, std::size_t to) {
+  std::memcpy(&transfer.target->memory()[transfer.write.to + from], &transfer.bytes[from],
+              to - from);
+}
+
+}  // namespace landfall::sim

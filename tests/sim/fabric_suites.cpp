@@ -1,0 +1,85 @@
+#include "fabric_suites.hpp"
+
+#include "stage.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using Type = Fault::Type;
+using Work = Scenario::Work;
+
+Scenario draw_fabric_job(Dice& dice, int fewest_nodes) {
+  const int nodes = dice.between(fewest_nodes, 6);
+  Scenario scenario = draw_job(dice, nodes + dice.between(0, 2 * nodes), nodes);
+  scenario.forced_driver = Driver::lanes;
+  // Small rings go round most often.
+  scenario.ring_bytes = dice.one_of({16 << 10, 16 << 10, 64 << 10, 1 << 20});
+  return scenario;
+}
+
+Scenario draw_rough_job(Dice& dice, int fewest_nodes = 2) {
+  Scenario scenario = draw_fabric_job(dice, fewest_nodes);
+  draw_weather(dice, scenario);
+  scenario.work = dice.one_of({Work::mixed, Work::mixed, Work::entangled});
+  scenario.lends_pages = dice.chance(0.3);
+  return scenario;
+}
+
+Fault draw_harmless_fault(Dice& dice, const Scenario& scenario) {
+  Fault fault = draw_fault(dice, scenario, draw_fault_type(dice, Type::pause_rank));
+  fault.length = dice.chance(0.5) ? 2s : dice.up_to(2s);
+  return fault;
+}
+
+}  // namespace
+
+void run_fabric(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_rough_job(dice);
+  scenario.weather.lane_stall = dice.one_of({0.0, 0.0, 0.1});
+  if (dice.chance(0.3)) {
+    scenario.has_bystander = true;
+    scenario.node_of.push_back(0);
+  }
+  play(scenario);
+}
+
+void run_fabric_faults(std::uint64_t seed, Dice& dice, const Player& play) {
+  Scenario scenario = draw_rough_job(dice);
+  scenario.faults = {seed % 3 == 0 ? draw_harmless_fault(dice, scenario)
+                                   : draw_fault(dice, scenario, draw_fault_type(dice))};
+  play(scenario);
+}
+
+void run_dead_fabric(std::uint64_t seed, Dice& dice, const Player& play) {
+  // The judges take two nodes with a cut link for unheard.
+  Scenario scenario = draw_rough_job(dice, 3);
+  Fault fault = draw_fault(dice, scenario, dice.one_of({Type::cut_link, Type::cut_link_one_way}));
+  fault.only_fabric = true;
+  fault.fails_writes = seed % 3 == 1;
+  if (seed % 3 == 0) fault.length = 2s;
+  if (fault.fails_writes) fault.length = Fault::kForever;
+  scenario.faults = {fault};
+  play(scenario);
+}
+
+void run_spoilt_rings(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_fabric_job(dice, 2);
+  scenario.ring_bytes = 16 << 10;
+  scenario.call_bytes = 400 << 10;
+  scenario.weather.duplicate = 0.5;
+  play(scenario);
+}
+
+void run_calm_fabric(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_fabric_job(dice, 2);
+  scenario.weather.reorder = 0;
+  Fault fault = draw_fault(dice, scenario, dice.one_of({Type::pause_engine, Type::cut_link}));
+  fault.only_fabric = fault.is_cut();
+  fault.length = dice.up_to(2s);
+  scenario.faults = {fault};
+  if (const Outcome outcome = play(scenario); outcome.resent != 0)
+    throw Violation("{} datagrams were resent without loss: {}", outcome.resent,
+                    describe(scenario));
+}
+
+}  // namespace landfall::sim
