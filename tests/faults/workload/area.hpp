@@ -55,10 +55,10 @@ class Area {
   /// Frees the pages, and takes the same addresses again. The next write, expect or verify records
   /// under the name `check` whether anybody has read or written them meanwhile.
   void give_back(const char* check);
-
- private:
+  /// Makes that check now, because the area is about to be used again.
   void reuse();
 
+ private:
   History* history_;
   Memory memory_;
   landfall::Allocation allocation_;

@@ -112,6 +112,9 @@ Side Transfer::lay_out(Area& area, const std::vector<int>& peers, bool sending, 
 }
 
 landfall::Exchange Transfer::exchange() const {
+  // Even the making of a plan may touch its arrays.
+  from_->reuse();
+  into_->reuse();
   const bool rooted = shape_.only_root_sends() || shape_.only_root_receives();
   return {shape_.pattern(), send_.span(),      receive_.span(),       rooted ? shape_.root() : 0,
           send_.layout(),   receive_.layout(), shape_.element_bytes()};
