@@ -4,6 +4,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <system_error>
 
 #include "shm/vote_header.hpp"
 #include "status/waits.hpp"
@@ -52,11 +53,14 @@ void describe_steps(const JobReport& job, Json& into) {
 }
 
 Json describe_link(const LinkReport& link) {
-  return {{"sent_bits_per_second", rounded(8.0 * link.sent)},
-          {"received_bits_per_second", rounded(8.0 * link.received)},
-          {"datagrams", static_cast<std::uint64_t>(link.datagrams)},
-          {"lost", static_cast<std::uint64_t>(link.lost)},
-          {"queue_ms", link.peers == 0 ? Json() : Json(rounded(1e3 * link.wait))}};
+  return {
+      {"sent_bits_per_second", rounded(8.0 * link.sent)},
+      {"received_bits_per_second", rounded(8.0 * link.received)},
+      {"datagrams", static_cast<std::uint64_t>(link.datagrams)},
+      {"lost", static_cast<std::uint64_t>(link.lost)},
+      {"queue_ms", !link.is_timed() ? Json() : Json(rounded(1e3 * link.wait))},
+      {"speed", rounded(link.speed)},
+      {"error", link.refusal == 0 ? Json() : Json(std::generic_category().message(link.refusal))}};
 }
 
 Json describe_cards(const NodeNames& names, std::span<const LinkReport> links) {
@@ -135,7 +139,7 @@ Json describe_waits(const JobReport& job) {
 }
 
 Json describe_causes(const JobReport& job) {
-  constexpr std::array kKinds = {"machine", "card", "path", "node", "rank"};
+  constexpr std::array kKinds = {"machine", "card", "path", "network", "node", "rank"};
   Json causes = Json::array();
   for (const Finding& cause : find_causes(evidence_of(job))) {
     const NodeNames& names = job.names.at(cause.node);

@@ -117,7 +117,7 @@ void print_nodes(const Json& job) {
       fmt::print("{}", front);
       fmt::print(kCard, text_in(card, "card"), format_rate(card["sent_bits_per_second"]),
                  format_rate(card["received_bits_per_second"]), fmt::format("{:.2f}%", 100 * loss),
-                 format_ms(card["queue_ms"]));
+                 card["speed"] == 0 ? "down" : format_ms(card["queue_ms"]));
       front.assign(front.size(), ' ');
     }
   }

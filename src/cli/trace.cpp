@@ -104,7 +104,8 @@ class Reader {
                               .sent = link.at("sent"),
                               .received = link.at("received"),
                               .wait = link.at("wait"),
-                              .loss = link.at("loss")});
+                              .loss = link.at("loss"),
+                              .speed = link.at("speed")});
     }
   }
 

@@ -66,6 +66,7 @@ bool StatusService::has_client(Client::Stage stage) const {
 void StatusService::admit_client() {
   if (clients_.size() == kMostClients) return;
   Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+  can_accept_ = socket || errno == EAGAIN;
   if (!socket || !peer_is_same_user(socket)) return;
   const std::string greeting = std::string(own_version()) + '\n';
   clients_.push_back({std::move(socket), {}});
@@ -110,7 +111,7 @@ void StatusService::judge_self(std::vector<NodeReport> others) {
   std::vector<NodeNames> names(config_.node + 1);
   names.back() = names_of(config_, config_.node);
   if (const std::optional<std::string> news = self_check_.compare(others, names))
-    log_without_waiting(format_log_line("a machine stays slow: {}", *news));
+    log_without_waiting(format_log_line("{}", *news));
   const std::optional<std::string>& reason = self_check_.reason_to_move();
   if (reason && !bulletin_.is_slow.load()) bulletin_.why_slow.set(*reason);
   bulletin_.is_slow.store(reason.has_value());
@@ -122,7 +123,7 @@ void StatusService::answer_clients(std::vector<NodeReport> others) {
               bulletin_.restarts.load(), bulletin_.most_restarts.load()};
   job.program = program_of(first_rank_);
   job.name = variable("LANDFALL_JOB");
-  job.run = variable("LANDFALL_RUN_ID");
+  job.run = bulletin_.run.get();
   job.spare_names = bulletin_.spare_names.get();
   if (const std::optional<Cause> cause = segment_.status().first_cause.get())
     job.failure = cause->message.data();
@@ -157,7 +158,8 @@ void StatusService::write_to_clients() {
 
 void StatusService::sleep() const {
   std::vector<pollfd> sources = {{mail_.bell().get(), POLLIN, 0}};
-  if (clients_.size() < kMostClients) sources.push_back({listener_.get(), POLLIN, 0});
+  if (can_accept_ && clients_.size() < kMostClients)
+    sources.push_back({listener_.get(), POLLIN, 0});
   for (const Client& client : clients_) {
     if (!client.unsent.empty()) sources.push_back({client.socket.get(), POLLOUT, 0});
   }

@@ -57,6 +57,7 @@ class StatusService {
   std::vector<StatusMail::Letter> letters_;
   std::vector<int> peers_to_ask_;  ///< For the SelfCheck. A client's survey has them too.
   std::list<Client> clients_;
+  bool can_accept_ = true;  ///< Without a free descriptor, a caller would keep the thread awake.
 };
 
 }  // namespace landfall

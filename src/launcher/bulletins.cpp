@@ -4,7 +4,7 @@
 
 namespace landfall {
 
-void Bulletins::add(int node, const Fd& file) {
+void Bulletins::add(int node, const Fd& file, std::string_view run) {
   if (size_of_file(file) < sizeof(Bulletin)) throw Error(Code::startup, "its page is too short");
   std::erase_if(pages_, [&](const Page& page) {
     const bool is_over = page->is_over.load();
@@ -12,6 +12,7 @@ void Bulletins::add(int node, const Fd& file) {
     return is_over;
   });
   pages_.push_back({node, Mapping(file)});
+  pages_.back()->run.set(run);
   show(pages_.back());
 }
 

@@ -19,7 +19,7 @@ class Bulletins {
   };
 
   /// Throws if `file` is no Bulletin.
-  void add(int node, const Fd& file);
+  void add(int node, const Fd& file, std::string_view run);
 
   /// One whose machine has stayed slow. Its engine has said so.
   std::optional<SlowNode> slow() const;

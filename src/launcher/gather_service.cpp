@@ -99,7 +99,9 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     if (request[5] == "unheard") outcome_.note_unheard_node();
     if (request[5] == "aborted") outcome_.note_abort();
   } else if (is_message(request, kBulletinRequest, 1)) {
-    if (attached) bulletins_.add(launch_.layout.node_of(rank), attached);
+    if (attached)
+      bulletins_.add(launch_.layout.node_of(rank), attached,
+                     launch_.seat ? launch_.seat->run.text : "");
   } else if (is_message(request, kShortageRequest, 2)) {
     const JobLayout& layout = launch_.layout;
     outcome_.note_shortage(

@@ -44,10 +44,12 @@ std::string links_event(const Segment& segment, Time start, Time now) {
   const EngineConfig& config = segment.config();
   std::vector<std::string> links;
   for (const LinkReport& link :
-       LinkSample(config.job, segment.status().link_counts, now).since({config.job, start})) {
-    links.push_back(fmt::format(
-        R"({{"rail":{},"to":{},"peers":{},"sent":{},"received":{},"wait":{},"loss":{}}})",
-        link.rail, link.peer, link.peers, link.sent, link.received, link.wait, link.loss));
+       LinkSample(config.job, segment.status(), now).since({config.job, start})) {
+    links.push_back(
+        fmt::format(R"({{"rail":{},"to":{},"peers":{},"sent":{},"received":{},"wait":{},"loss":{},)"
+                    R"("speed":{}}})",
+                    link.rail, link.peer, link.peers, link.sent, link.received, link.wait,
+                    link.loss, link.speed));
   }
   const NodeNames names = names_of(config, config.node);
   return fmt::format(

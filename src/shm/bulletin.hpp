@@ -32,7 +32,8 @@ struct Bulletin {
   SharedText why_slow;
   std::atomic<bool> is_over;
 
-  // The launcher writes these, if the job may restart.
+  // The launcher writes these. All but the first only if the job may restart.
+  SharedText run;
   std::atomic<int> spares;
   SharedText spare_names;
   std::atomic<int> restarts;

@@ -9,7 +9,7 @@ namespace landfall {
 
 /// Something that slows a job.
 struct Finding {
-  enum class Kind { machine, card, path, node, rank };
+  enum class Kind { machine, card, path, network, node, rank };
 
   Kind kind;
   int node;

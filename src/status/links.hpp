@@ -10,12 +10,13 @@ class LinkSample {
  public:
   /// As they were at start-up.
   LinkSample(const JobMap& job, Time start);
-  LinkSample(const JobMap& job, const LinkCounts& counts, Time now);
+  LinkSample(const JobMap& job, const NodeStatus& status, Time now);
 
-  /// Each card, its worst links, and those to `asker`.
+  /// Each card, its worst links, and those to `asker`. Their health is as of this call.
   std::vector<LinkReport> since(const LinkSample& earlier, int asker = -1) const;
 
  private:
+  const NodeStatus* status_ = nullptr;
   Time at_;
   std::vector<std::vector<LinkTotals<std::uint64_t>>> totals_;  ///< By rail, then by node.
 };

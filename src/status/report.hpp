@@ -51,9 +51,13 @@ struct LinkReport {
   float datagrams = 0;
   float lost = 0;
   // For a card, these are of its median peer, so that one bad peer does not show.
-  float wait = 0;  ///< A quarter of the bursts stood in queues for so long.
-  float loss = 0;  ///< The share lost, less what chance explains.
+  float wait = 0;   ///< A quarter of the bursts stood in queues for so long.
+  float loss = 0;   ///< The share lost, less what chance explains.
+  float speed = 1;  ///< Now, where the best link between the same nodes has 1. 0 if it is down.
+  std::int32_t refusal = 0;  ///< The errno with which the kernel has refused a datagram, or 0.
 
+  bool is_timed() const { return wait > 0; }
+  bool is_down() const { return speed == 0; }
   bool is_card() const { return peer == kWholeCard; }
 };
 

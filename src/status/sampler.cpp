@@ -76,9 +76,8 @@ ThreadId Sampler::stepping_thread(std::size_t local) const {
 }
 
 Sampler::Sample Sampler::take_sample(Time now) const {
-  Sample sample{now,
-                {segment_.config().job, segment_.status().link_counts, now},
-                cpu_time_of_process(self_.process)};
+  Sample sample{
+      now, {segment_.config().job, segment_.status(), now}, cpu_time_of_process(self_.process)};
   for (std::size_t local = 0; local < ranks_.size(); ++local) {
     const RankActivity& rank = ranks_[local].queues->activity;
     Duration waited(rank.waited_ns.get());

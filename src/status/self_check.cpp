@@ -71,7 +71,7 @@ std::optional<std::string> SelfCheck::compare(std::span<const NodeReport> report
   const NodeReport& own = reports.front();
   std::vector<Finding> findings = find_causes({own.head.window, reports, names});
   std::erase_if(findings, [&](const Finding& finding) {
-    return finding.node != own.head.node || finding.kind == Finding::Kind::path;
+    return finding.node != own.head.node || finding.kind > Finding::Kind::card;
   });
   if (findings.empty()) {
     acquit();
@@ -86,7 +86,9 @@ std::optional<std::string> SelfCheck::compare(std::span<const NodeReport> report
       findings[0].kind == Finding::Kind::machine || (!has_sound_card && depends_on_network(own));
   reason_to_move_ = should_move ? std::optional(findings[0].text) : std::nullopt;
   if (std::exchange(has_told_, true)) return std::nullopt;
-  return findings[0].text;
+  const bool is_whole = findings[0].kind == Finding::Kind::machine || !has_sound_card;
+  return (is_whole ? "a machine stays slow: " : "one of a machine's cards stays slow or down: ") +
+         findings[0].text;
 }
 
 void SelfCheck::acquit() {

@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <map>
-#include <set>
+#include <system_error>
 
 #include "base/median.hpp"
 
@@ -17,16 +18,28 @@ constexpr float kNotableLoss = 0.01F;
 constexpr double kNotableFactor = 3;
 /// A sound card that carries so many times what others do has a queue, and drops datagrams.
 constexpr double kBusyFactor = 1.5;
+/// A sender may lose its core for so long between stamping a datagram and sending it.
+constexpr double kTimeSlices = 4e-3;
+/// The share of their time for which the ranks of an unburdened machine wait for a core, at most.
+constexpr float kMostStarved = 0.05F;
 constexpr std::size_t kMostPaths = 5;
 
-struct Link {
+struct Edge {
   int from;
   LinkReport report;
+};
+
+/// Which measurements are evidence in this job.
+struct Trust {
+  bool speeds;
+  bool short_waits;
 };
 
 /// The links of one rail. Rails may differ in speed by design, so each is judged alone.
 class Rail {
  public:
+  explicit Rail(Trust trust) : trust_(trust) {}
+
   void add(int node, const LinkReport& link) {
     if (link.is_card()) {
       cards_[node] = link;
@@ -37,31 +50,27 @@ class Rail {
 
   void judge(int rail, std::span<const NodeNames> names, std::vector<Finding>& findings) {
     learn_the_usual();
-    std::erase_if(links_, [&](const Link& link) { return !is_bad(link.report) || is_busy(link); });
-    std::map<int, std::vector<LinkReport>> into;
-    std::map<int, std::vector<LinkReport>> out_of;
-    for (const auto& [from, link] : links_) {
-      into[link.peer].push_back(link);
-      out_of[from].push_back(link);
+    if (usual_.is_down()) {
+      const int node = cards_.begin()->first;
+      const std::string text =
+          fmt::format("the network of card {} of {}: most of its paths are down",
+                      name_card(names, node, rail), name_host(names, node));
+      return findings.push_back({Finding::Kind::network, node, text, -1, rail});
+    }
+    std::erase_if(links_, [&](const Edge& link) { return !is_bad(link.report) || is_busy(link); });
+    // The worst card comes first, since its links would also count against their other ends.
+    while (const std::optional<Suspect> card = worst_card()) {
+      const std::string text =
+          fmt::format("card {} of {}: what it {} {}", name_card(names, card->node, rail),
+                      name_host(names, card->node), card->is_sender ? "sends" : "receives",
+                      describe(card->links));
+      findings.push_back({Finding::Kind::card, card->node, text, -1, rail});
+      std::erase_if(links_, [&](const Edge& link) {
+        return link.from == card->node || link.report.peer == card->node;
+      });
     }
 
-    // A card is at fault if most of its links are. One bad link may be the fault of either end.
-    std::set<int> named;
-    for (const auto& [node, card] : cards_) {
-      const std::size_t peers = std::min<std::size_t>(card.peers, cards_.size() - 1);
-      const bool sends_badly = out_of[node].size() >= 2 && is_bad(card);
-      const bool takes_badly = into[node].size() >= 2 && 2 * into[node].size() > peers;
-      if (!sends_badly && !takes_badly) continue;
-      named.insert(node);
-      const std::string text = fmt::format(
-          "card {} of {}: what it {} {}", name_card(names, node, rail), name_host(names, node),
-          sends_badly ? "sends" : "receives", describe(sends_badly ? out_of[node] : into[node]));
-      findings.push_back({Finding::Kind::card, node, text, -1, rail});
-    }
-
-    std::erase_if(links_, [&](const Link& link) {
-      return named.contains(link.from) || named.contains(link.report.peer);
-    });
+    std::erase_if(links_, [&](const Edge& link) { return !stands_out_alone(link); });
     std::ranges::sort(links_, std::greater(), [](auto& link) { return trouble_of(link.report); });
     for (const auto& [from, link] : std::span(links_).first(std::min(links_.size(), kMostPaths))) {
       const std::string text = fmt::format(
@@ -73,6 +82,47 @@ class Rail {
   }
 
  private:
+  /// A card's bad links in one direction.
+  struct Suspect {
+    int node = 0;
+    bool is_sender = false;
+    std::vector<LinkReport> links;
+  };
+
+  /// A card is at fault if most of its links are. One bad link may be the fault of either end.
+  std::optional<Suspect> worst_card() const {
+    std::map<std::pair<int, bool>, std::vector<LinkReport>, std::greater<>> by_end;
+    std::map<int, std::size_t> bad_links;
+    for (const auto& [from, link] : links_) {
+      by_end[{from, true}].push_back(link);
+      by_end[{link.peer, false}].push_back(link);
+      ++bad_links[from];
+      ++bad_links[link.peer];
+    }
+    std::optional<Suspect> worst;
+    for (const auto& [end, links] : by_end) {
+      const auto [node, is_sender] = end;
+      if (links.size() < 2 || !cards_.contains(node)) continue;
+      const LinkReport& card = cards_.at(node);
+      // A sender lists only its worst links, but its median shows the rest.
+      const bool are_most =
+          is_sender ? is_bad(card)
+                    : 2 * links.size() > std::min<std::size_t>(card.peers, cards_.size() - 1);
+      if (are_most && (!worst || bad_links[node] > bad_links[worst->node]))
+        worst = {node, is_sender, links};
+    }
+    return worst;
+  }
+
+  /// Whether a bad link is no matter of its own load, or of a queue that its whole card has.
+  bool stands_out_alone(const Edge& edge) const {
+    const LinkReport& link = edge.report;
+    if (link.is_down() || is_lossy(link.loss)) return true;
+    const LinkReport& card = cards_.at(edge.from);
+    return queues(link.wait) && (card.peers == 1 || link.wait > kNotableFactor * card.wait) &&
+           link.sent <= kBusyFactor * usual_sent_to_a_peer_;
+  }
+
   static double median_of(const std::vector<LinkReport>& links, float LinkReport::*field) {
     std::vector<double> values(links.size());
     std::ranges::transform(links, values.begin(), field);
@@ -84,21 +134,33 @@ class Rail {
     for (const auto& [node, card] : cards_) {
       if (card.peers != 0) used.push_back(card);
     }
+    std::vector<LinkReport> timed;
+    std::ranges::copy_if(used, std::back_inserter(timed), &LinkReport::is_timed);
     for (const auto field :
          {&LinkReport::sent, &LinkReport::received, &LinkReport::wait, &LinkReport::loss})
-      usual_.*field = static_cast<float>(median_of(used, field));
+      usual_.*field = static_cast<float>(median_of(timed, field));
+    std::vector<LinkReport> links(links_.size());
+    std::ranges::transform(links_, links.begin(), &Edge::report);
+    usual_sent_to_a_peer_ = median_of(links, &LinkReport::sent);
+    std::ranges::sort(used, {}, &LinkReport::speed);
+    if (!used.empty()) usual_.speed = used[used.size() / 2].speed;
   }
 
   bool is_lossy(double loss) const {
     return loss > std::max<double>(kNotableLoss, kNotableFactor * usual_.loss);
   }
+  bool lags(double speed) const { return trust_.speeds && kNotableFactor * speed < usual_.speed; }
+  bool queues(double wait) const {
+    const double limit = std::max<double>(kNotableWait, kNotableFactor * usual_.wait);
+    return wait > (trust_.short_waits ? limit : limit + kTimeSlices);
+  }
   bool is_bad(const LinkReport& link) const {
-    return is_lossy(link.loss) ||
-           link.wait > std::max<double>(kNotableWait, kNotableFactor * usual_.wait);
+    return link.is_down() || lags(link.speed) || is_lossy(link.loss) || queues(link.wait);
   }
 
   /// Or its other end has not answered, and so may be.
-  bool is_busy(const Link& link) const {
+  bool is_busy(const Edge& link) const {
+    if (link.report.is_down()) return false;
     const auto from = cards_.find(link.from);
     const auto to = cards_.find(link.report.peer);
     return from == cards_.end() || to == cards_.end() ||
@@ -107,6 +169,15 @@ class Rail {
   }
 
   std::string describe(const std::vector<LinkReport>& links) const {
+    const double speed = median_of(links, &LinkReport::speed);
+    if (speed == 0) {
+      const int refusal = links.front().refusal;
+      return refusal == 0 ? "does not arrive"
+                          : "is refused: " + std::generic_category().message(refusal);
+    }
+    if (lags(speed)) {
+      return fmt::format("moves at {:.0f}% of the speed of another card", std::ceil(100 * speed));
+    }
     if (const double loss = median_of(links, &LinkReport::loss); is_lossy(loss)) {
       return fmt::format("is lost at a rate of {:.1f}% or more, against {:.1f}% elsewhere",
                          100 * loss, 100 * usual_.loss);
@@ -117,21 +188,47 @@ class Rail {
   }
 
   std::map<int, LinkReport> cards_;  ///< By node.
-  std::vector<Link> links_;
+  std::vector<Edge> links_;
   LinkReport usual_;
+  double usual_sent_to_a_peer_ = 0;
+  Trust trust_;
 };
+
+/// On machines that lack cores, the transport finds sound links slow all over the job. So its
+/// speeds are evidence only if one card is an end of nearly all the slow ones.
+bool are_speeds_telling(std::span<const NodeReport> nodes) {
+  std::map<std::pair<int, int>, int> by_card;
+  int slow = 0;
+  int most = 0;
+  for (const NodeReport& node : nodes) {
+    for (const LinkReport& link : node.links) {
+      if (link.is_card() || link.is_down() || kNotableFactor * link.speed >= 1) continue;
+      ++slow;
+      for (const int end : {node.head.node, int{link.peer}})
+        most = std::max(most, ++by_card[{end, link.rail}]);
+    }
+  }
+  return 5 * most >= 4 * slow;
+}
 
 }  // namespace
 
 float trouble_of(const LinkReport& link) {
-  return std::max(link.wait / kNotableWait, link.loss / kNotableLoss);
+  return std::max({link.wait / kNotableWait, link.loss / kNotableLoss,
+                   1 / static_cast<float>(kNotableFactor * std::max(link.speed, 1e-6F))});
 }
 
 std::vector<Finding> find_slow_links(std::span<const NodeReport> nodes,
                                      std::span<const NodeNames> names) {
+  const bool lacks_cores = std::ranges::any_of(nodes, [](const NodeReport& node) {
+    return std::ranges::any_of(node.ranks, [](auto& rank) { return rank.starved > kMostStarved; });
+  });
+  const bool is_even = are_speeds_telling(nodes);
+  const Trust trust{is_even, is_even && !lacks_cores};
   std::map<int, Rail> rails;
   for (const NodeReport& node : nodes) {
-    for (const LinkReport& link : node.links) rails[link.rail].add(node.head.node, link);
+    for (const LinkReport& link : node.links)
+      rails.try_emplace(link.rail, trust).first->second.add(node.head.node, link);
   }
   std::vector<Finding> findings;
   for (auto& [number, rail] : rails) rail.judge(number, names, findings);

@@ -11,6 +11,30 @@ constexpr float kLongWait = 1;
 /// The windows of two nodes are not the same, and a rank's sending counts as its own work.
 constexpr double kUncertainShare = 0.05;
 
+/// Each of a node's ranks may be the last in some steps.
+std::vector<Lateness> lateness_of(std::span<const NodeReport> nodes, double span) {
+  std::vector<Lateness> all;
+  std::vector<double> least_waiting;
+  for (const NodeReport& node : nodes) {
+    Lateness late{.node = node.head.node};
+    double waiting = 1;
+    for (const RankReport& rank : node.ranks) {
+      late.came_last += rank.came_last;
+      late.by_chance += rank.chances;
+      late.steps =
+          std::max<double>({late.steps, rank.shared_steps, late.came_last, late.by_chance});
+      if (rank.polls == 0) waiting = std::min<double>(waiting, rank.waiting);
+    }
+    all.push_back(late);
+    least_waiting.push_back(waiting);
+  }
+  if (all.size() < 2) return {};
+  Lateness busiest = all[std::ranges::min_element(least_waiting) - least_waiting.begin()];
+  std::ranges::sort(least_waiting);
+  busiest.kept_waiting = (least_waiting[1] - least_waiting[0]) * span;
+  return {busiest};
+}
+
 }  // namespace
 
 std::vector<HeldStep> find_held_steps(std::span<const NodeReport> nodes) {
@@ -50,6 +74,7 @@ std::vector<HeldStep> find_held_steps(std::span<const NodeReport> nodes) {
 
 Evidence evidence_of(const JobReport& job) {
   Evidence evidence{job.nodes.front().head.window, job.nodes, job.names};
+  evidence.late_nodes = lateness_of(job.nodes, evidence.span);
   std::vector<double> waiting;
   for (const NodeReport& node : job.nodes) {
     for (const RankReport& rank : node.ranks) waiting.push_back(rank.waiting);

@@ -28,8 +28,8 @@ JobReport job_of(
   map->rails = 1;
   JobReport job;
   for (int node = 0; node < nodes; ++node) {
-    const auto counts = std::make_unique<LinkCounts>();
-    LinkMeter meter(*counts, *map);
+    const auto status = std::make_unique<NodeStatus>();
+    LinkMeter meter(status->link_counts, *map);
     for (int peer = 0; peer < nodes; ++peer) {
       const auto [wait, lost, bytes] = traffic(node, peer);
       for (int burst = 0; burst < 100 && peer != node && bytes != 0; ++burst) {
@@ -45,7 +45,7 @@ JobReport job_of(
     NodeReport& report = job.nodes.emplace_back();
     report.head = {
         .cores_id = 1U + node, .node = node, .window = 10, .cores_per_rank = 1, .loop_time = 5e-6F};
-    report.links = LinkSample(*map, *counts, Time(10s)).since({*map, Time()});
+    report.links = LinkSample(*map, *status, Time(10s)).since({*map, Time()});
     for (const int rank : {2 * node, 2 * node + 1}) {
       const float chances = 50.0F / static_cast<float>(nodes);
       report.ranks.push_back({.rank = rank,
@@ -98,6 +98,22 @@ TEST(Causes, OnlyTheSlowCardIsNamedWhicheverWayItIsSlow) {
   }
 }
 
+TEST(Causes, TwoSlowCardsBlameNoThird) {
+  EXPECT_THAT(causes_in(job_of(4, [](int from, int) { return slow_if(from % 2 == 1); })),
+              testing::UnorderedElementsAre(StartsWith("card rail 0 of node 1"),
+                                            StartsWith("card rail 0 of node 3")));
+}
+
+TEST(Causes, TheTransportsSpeedsCountOnlyIfTheyPointToOneCard) {
+  JobReport job = job_of(4);
+  for (LinkReport& link : job.nodes[1].links) link.speed = 0.125;
+  EXPECT_THAT(causes_in(job),
+              ElementsAre(StartsWith("card rail 0 of node 1: what it sends moves at 13%")));
+  for (const int node : {2, 3})
+    job.nodes[node].links.push_back({.rail = 1, .peer = 0, .speed = 0.125});
+  EXPECT_THAT(causes_in(job), IsEmpty());
+}
+
 TEST(Causes, OneSlowPathBlamesNeitherCard) {
   for (const int nodes : {2, 24}) {
     EXPECT_THAT(
@@ -117,6 +133,21 @@ TEST(Causes, ARankThatWaitsInMpiForASlowCardIsNotSlow) {
   for (NodeReport& node : job.nodes) node.head.may_wait_elsewhere = 1;
   keep_busy(job.nodes[2].ranks[0], 1, 1);
   EXPECT_THAT(causes_in(job), ElementsAre(StartsWith("card rail 0 of node 1")));
+}
+
+TEST(Causes, ANodeWhoseRanksTakeTurnsAtComingLast) {
+  JobReport job = job_of(4);
+  for (NodeReport& node : job.nodes) node.head.may_wait_elsewhere = 1;
+  for (RankReport& rank : job.nodes[2].ranks) keep_busy(rank, 1, 1), rank.came_last = 50;
+  EXPECT_THAT(causes_in(job), ElementsAre(StartsWith("node 2 came last in 100 of 100 steps")));
+}
+
+TEST(Causes, ADeadSwitchBlamesNoCard) {
+  JobReport job = job_of(4);
+  for (NodeReport& node : job.nodes) {
+    for (LinkReport& link : node.links) link.speed = 0;
+  }
+  EXPECT_THAT(causes_in(job), ElementsAre(StartsWith("the network of")));
 }
 
 TEST(Causes, ARankThatPollsIsNotSlow) {
@@ -214,7 +245,8 @@ TEST_F(SelfChecks, SendNothingAfterTheFirstThoughARankHasMoreWork) {
 }
 
 TEST_F(SelfChecks, TellOnceOfAMachineThatStaysSlowAndForgetItWhenItIsWell) {
-  EXPECT_THAT(look(with_slow_clock(), kLooks), ElementsAre(StartsWith("node 1 is 3.0 times")));
+  EXPECT_THAT(look(with_slow_clock(), kLooks),
+              ElementsAre(StartsWith("a machine stays slow: node 1 is 3.0 times")));
   EXPECT_THAT(look(with_slow_clock(), 20), IsEmpty());
   for (int node = 0; node < kNodes; ++node)
     EXPECT_EQ(checks_[node].reason_to_move().has_value(), node == 1);
@@ -231,7 +263,8 @@ TEST_F(SelfChecks, IgnoreShortSpells) {
 
 TEST_F(SelfChecks, FindACardThatReceivesBadlyButMoveOnlyIfTheRanksWaitForIt) {
   JobReport job = job_of(kNodes, [](int, int to) { return slow_if(to == 2); });
-  EXPECT_THAT(look(job, kLooks), ElementsAre(StartsWith("card rail 0 of node 2")));
+  EXPECT_THAT(look(job, kLooks),
+              ElementsAre(StartsWith("a machine stays slow: card rail 0 of node 2")));
   EXPECT_TRUE(checks_[2].reason_to_move());
   job.nodes[2].ranks[0].waiting = 0.05;
   look(job, 1);

@@ -150,6 +150,29 @@ class Stuck(StatusTest):
         self.stop(launcher)
 
 
+class TwoCards(StatusTest):
+    def prepare_hosts(self):
+        self.switch.run("ip link add name sw2 up type bridge")
+        for node, host in enumerate(self.hosts):
+            host.plug("second", self.switch, f"q{node}")
+            host.run(f"ip address add 10.1.0.{node + 1}/24 dev second")
+            self.switch.run(f"ip link set q{node} master sw2")
+
+    def test_a_dead_card_is_named_until_it_is_back(self):
+        def dead_cards(job):
+            return [card["card"] for node in job["nodes"] for card in node["cards"]
+                    if card.get("speed", 0) == 0]
+
+        self.run_on_hosts(3, "--interface 10.0.0.0/24,10.1.0.0/24", 65536, 200)
+        self.switch.run("ip link set p1 nomaster")
+        self.await_status(lambda job: dead_cards(job) == ["e1"] and any(
+            cause["text"] == "card e1 of node 1 on h1: what it sends does not arrive"
+            for cause in job["slow"]), self.hosts[1].inside)
+        self.switch.run("ip link set p1 master sw")
+        self.await_status(lambda job: not dead_cards(job), self.hosts[0].inside)
+        self.stop(*self.nodes)
+
+
 class SlowCard(StatusTest):
     def prepare_hosts(self):
         self.switch.run("tc qdisc add dev p2 root tbf rate 8mbit burst 16k limit 4m")
