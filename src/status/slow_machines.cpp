@@ -60,7 +60,7 @@ Slowdown lack_of_cores(const NodeReport& node, const Usual& usual) {
   const double due_stretch = std::max(usual.stretch, 1 / usual.cores_per_rank);
   for (const RankReport& rank : node.ranks) {
     // What the rank's other threads take from this one is not the machine's fault.
-    const double got =
+    const auto got =
         std::max<double>({rank.running, rank.cores / std::max(usual.cores_per_rank, 1.0), 0.01});
     const double wanted = rank.running + rank.starved;
     const double due = got * due_stretch;

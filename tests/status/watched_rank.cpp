@@ -33,7 +33,7 @@ void run(std::size_t bytes, long work, long last_work, bool gathers) {
   std::vector<char> receive(bytes * job.size());
   std::array<int, 2> orders = {};
   auto& [saves, stops] = orders;
-  for (std::uint64_t round = 1; stops == 0; ++round) {
+  for (std::uint64_t round = 1;; ++round) {
     for (const long end = cpu_microseconds() + (is_last ? last_work : work);
          cpu_microseconds() < end;) {
     }
@@ -44,6 +44,7 @@ void run(std::size_t bytes, long work, long last_work, bool gathers) {
     job.world().allreduce(orders, landfall::Reduction::max);
     if (saves != 0) job.checkpoint(round, send);
     if (round == 1 && job.rank() == 0) std::fputs("stepping\n", stderr);
+    if (stops != 0) return;
   }
 }
 
