@@ -33,8 +33,8 @@ class Moves(MachinesTest):
         self.assertEqual({each.finish() for each in self.started}, {0}, self.text)
         last = re.findall(r"saved (\d+)", self.launchers[1].text)[-1]
         step = int(last) + 1  # The call that made it never returned.
-        self.assertIn(f"trying again from step {step}, which uses no restart: the job leaves a slow "
-                      "machine; launcher 3 replaces launcher 1 as node 1", self.text)
+        self.assertIn(f"trying again from step {step}, which uses no restart: the job leaves a "
+                      "slow machine; launcher 3 replaces launcher 1 as node 1", self.text)
         self.assertEqual(self.text.count(f"restored {step} whole"), self.NODES, self.text)
         self.assertNotRegex(self.text, r"rank \d: (?!saved|restored)")
 

@@ -12,8 +12,8 @@ constexpr Duration kSearchStep = std::chrono::seconds(1);
 
 }  // namespace
 
-Roster::Roster(const LauncherId& own, const Succession& succession, Duration silence)
-    : succession_(succession), silence_(silence), own_(&peers_[own]) {
+Roster::Roster(const LauncherId& own, Succession succession, Duration silence)
+    : succession_(std::move(succession)), silence_(silence), own_(&peers_[own]) {
   own_->status.launcher = own.launcher;
   own_->status.incarnation = own.incarnation;
   advance({}, {});
@@ -118,7 +118,7 @@ void Roster::choose_role() {
 
 void Roster::choose_calls(Duration now) {
   const Status& own = own_->status;
-  const int standing = succession_.standing();
+  const int standing = std::max(succession_.standing(), 1);
   // Twins settle between them which one stays.
   wanted_ = {own.role == Role::coordinator, {own.launcher}};
   for (int turn = 0; turn < standing; ++turn) wanted_.urgent.insert(succession_.launcher_at(turn));

@@ -29,7 +29,7 @@ struct Peer {
 /// Times count only while the launcher runs.
 class Roster {
  public:
-  Roster(const LauncherId& own, const Succession& succession, Duration silence);
+  Roster(const LauncherId& own, Succession succession, Duration silence);
   Roster(Roster&&) = default;
 
   /// It stays in place when the Roster is moved.

@@ -309,16 +309,7 @@ void World::act_on_phase(int index, LauncherPhase before) {
   if (status.phase == LauncherPhase::failed && !started_runs_.contains(machine.run)) {
     throw Violation("runs: a launcher took another run's failure for its own");
   }
-  if (launcher.agreement.is_over()) {
-    if (status.is_leaving && (must_succeed_ || dice_.chance(0.8)))
-      machine.boots_at = now_ + dice_.up_to(10s);
-    lose_memory(index, true);
-    if (machine.run + 1 < std::ssize(judges_)) {
-      ++machine.run;
-      machine.boots_at = now_ + dice_.up_to(100ms);
-    }
-    return;
-  }
+  if (launcher.agreement.is_over()) return exit_launcher(index);
   if (launcher.program != nullptr ||
       (status.phase != LauncherPhase::running && status.phase != LauncherPhase::ending)) {
     return;
@@ -356,6 +347,17 @@ void World::act_on_phase(int index, LauncherPhase before) {
   launcher.ledger.begin_attempt(status.history.place);
   launcher.program->start(status.history.place, index, launcher.ledger);
   launcher.stuck_since = launcher.reaped_at = launcher.works_until = kNever;
+}
+
+void World::exit_launcher(int index) {
+  Machine& machine = machines_[index];
+  if (machine.launcher->agreement.status().is_leaving && (must_succeed_ || dice_.chance(0.8)))
+    machine.boots_at = now_ + dice_.up_to(10s);
+  lose_memory(index, true);
+  if (machine.run + 1 < std::ssize(judges_)) {
+    ++machine.run;
+    machine.boots_at = now_ + dice_.up_to(100ms);
+  }
 }
 
 void World::judge_links(int index, const landfall::AttemptPlan& plan) {

@@ -123,6 +123,7 @@ class World {
   bool is_calm() const;
   void probe(int index);
   void act_on_phase(int index, LauncherPhase before);
+  void exit_launcher(int index);
   void judge_links(int index, const landfall::AttemptPlan& plan);
   void judge_loss(Launcher& launcher);
   void judge_catching_up(Launcher& launcher);
