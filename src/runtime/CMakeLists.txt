@@ -5,6 +5,7 @@ target_link_libraries(landfall_progress PUBLIC landfall_collective landfall_fail
 add_library(landfall_runtime STATIC attachment.cpp topology.cpp progress_thread.cpp engine_start.cpp memory.cpp
                                     rank_driver.cpp session.cpp timeline.cpp timeline_file.cpp)
 target_sources(landfall_runtime PRIVATE arena.cpp backing.cpp census.cpp copy_thread.cpp heap_size.cpp)
+target_sources(landfall_runtime PRIVATE huge_pages.cpp page_map.cpp)
 target_sources(landfall_runtime PRIVATE network_probe.cpp networks.cpp rail_choice.cpp)
 target_sources(landfall_runtime PRIVATE in_forked_child.cpp last_thread.cpp ordinary_pages.cpp shared_pages.cpp thread_stacks.cpp)
 target_link_libraries(landfall_runtime PUBLIC landfall_progress landfall_settings landfall_status

@@ -163,7 +163,10 @@ bool Memory::is_mapped(const Extent& addresses) const {
                MS_ASYNC) == 0;
 }
 
-void Memory::fault_in(const Extent& addresses, Use use) const { fault_in_pages(addresses, use); }
+void Memory::fault_in(const Extent& addresses, Use use) const {
+  fault_in_pages(addresses, use);
+  huge_pages_.on_lent(addresses);
+}
 
 std::byte* Memory::at(const Extent& extent) const {
   if (extent.offset < private_area_.offset) return heap_start() + extent.offset;

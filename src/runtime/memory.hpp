@@ -9,6 +9,7 @@
 #include "runtime/arena.hpp"
 #include "runtime/backing.hpp"
 #include "runtime/copy_thread.hpp"
+#include "runtime/huge_pages.hpp"
 #include "shm/exposed_memory.hpp"
 #include "shm/gate.hpp"
 #include "shm/lazy_mapping.hpp"
@@ -128,6 +129,7 @@ class Memory final : public NodeMemory {
   LazyMapping private_mapping_;
   std::deque<Neighbour> neighbours_;
   const Segment* segment_ = nullptr;
+  mutable HugePages huge_pages_;
   std::optional<Gate> gate_;
   std::optional<CopyThread> copy_thread_;
   std::unique_ptr<ReaderThread> reader_thread_;

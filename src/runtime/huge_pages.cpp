@@ -1,0 +1,53 @@
+#include "runtime/huge_pages.hpp"
+
+#include <sys/mman.h>
+
+#include <fstream>
+
+#include "runtime/page_map.hpp"
+
+namespace landfall {
+namespace {
+
+/// A smaller loan would need thousands of steps to pay for the move.
+constexpr std::uint64_t kLeastLoan = 256 << 10;
+/// Moving a larger page would hold up a step for too long.
+constexpr std::uint64_t kLargestPage = 2 << 20;
+
+/// MADV_COLLAPSE itself ignores an administrator's `never`.
+std::uint64_t allowed_page_bytes() {
+  const std::string folder = "/sys/kernel/mm/transparent_hugepage/";
+  std::string choice;
+  std::getline(std::ifstream(folder + "enabled"), choice);
+  std::uint64_t bytes = 0;
+  std::ifstream(folder + "hpage_pmd_size") >> bytes;
+  return choice.ends_with("[never]") || bytes > kLargestPage ? 0 : bytes;
+}
+
+}  // namespace
+
+HugePages::HugePages() : page_bytes_(allowed_page_bytes()) {}
+
+void HugePages::on_lent(const Extent& addresses) {
+  if (addresses.bytes < kLeastLoan) return;
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t end = addresses.offset + addresses.bytes;
+  for (std::uint64_t at = addresses.offset; at < end && page_bytes_ != 0;) {
+    const Extent page{at - at % page_bytes_, page_bytes_};
+    const auto [first, is_new] = first_loans_.try_emplace(page.offset, at);
+    if (!is_new && first->second == at) {
+      first->second = kTried;
+      collapse(page);
+    }
+    at = page.offset + page.bytes;
+  }
+}
+
+void HugePages::collapse(const Extent& page) {
+  if (!all_pages_are(page, PageState::unshared)) return;
+  // A search that finds no huge page is slow, and the next would be too.
+  if (madvise(reinterpret_cast<void*>(page.offset), page.bytes, kCollapse) != 0 && errno == ENOMEM)
+    page_bytes_ = 0;
+}
+
+}  // namespace landfall
