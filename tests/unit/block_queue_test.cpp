@@ -40,6 +40,29 @@ RC_GTEST_PROP(BlockQueue, SendsEachByteOnceAndIsEagerOnlyForClosedTargets, (std:
   RC_ASSERT(cost == 0U);
 }
 
+TEST(BlockQueue, TilesKeepABlockThatIsHalfSentAndServeFourTargetsAtATime) {
+  struct Reader final : BlockReader {
+    bool read(std::span<const Bytes> /*parts*/, std::byte* /*into*/) override { return false; }
+  } reader;
+  const std::vector<std::byte> bytes(8192);
+  BlockQueue queue(9);
+  queue.on_all_open();
+  for (std::uint32_t block = 0; block < 16; ++block)
+    queue.push({1, static_cast<std::uint16_t>(block % 8), block / 8, bytes, &reader});
+  std::array<std::size_t, 16> sent{};
+  std::vector<std::uint32_t> ended;
+  while (queue.has_work()) {
+    if (sent[4] != 0) queue.tile();
+    const Piece piece = take_front(queue);
+    const std::uint32_t block = 8 * piece.address.source + piece.address.target;
+    EXPECT_EQ(piece.address.offset, sent[block]);
+    sent[block] += piece.data.size();
+    if (sent[block] == bytes.size()) ended.push_back(block);
+  }
+  const std::vector<std::uint32_t> tiled{0, 1, 2, 3, 8, 9, 10, 11, 4, 5, 6, 7, 12, 13, 14, 15};
+  EXPECT_EQ(ended, tiled);
+}
+
 TEST(BlockQueue, BlocksForOpenTargetsPassThoseThatWait) {
   const std::vector<std::byte> bytes(100);
   BlockQueue queue(9);

@@ -1,12 +1,26 @@
 #include "transport/udp/block_queue.hpp"
 
+#include <algorithm>
+#include <vector>
+
 namespace landfall {
+namespace {
+
+/// A lane reads about 28 blocks of 8 KiB at once, so a call then takes four and lands seven.
+constexpr int kTargetsPerTile = 4;
+/// Smaller blocks share their calls anyway, and larger ones never do. See journal/huge-pages.md.
+constexpr std::size_t kLeastTiled = 4 << 10;
+constexpr std::size_t kMostTiled = 32 << 10;
+
+}  // namespace
 
 std::uint64_t BlockQueue::push(const Block& block) {
   const Rest rest{block};
   const bool is_open = all_open_ || open_[block.target];
   (is_open ? ready_ : waiting_).push(rest);
   (is_open ? ready_cost_ : waiting_cost_) += rest.cost();
+  const std::size_t bytes = block.bytes.size();
+  if (block.reader != nullptr && bytes > kLeastTiled && bytes <= kMostTiled) ++untiled_;
   return rest.cost();
 }
 
@@ -30,6 +44,17 @@ void BlockQueue::on_all_open() {
     std::swap(ready_cost_, waiting_cost_);
   }
   on_open(~Targets());
+}
+
+void BlockQueue::tile() {
+  // Sources come one by one, and sorting for each would take quadratic time.
+  if (ready_.size() <= kTargetsPerTile || untiled_ <= ready_.size() / 8) return;
+  untiled_ = std::min(untiled_, waiting_.size());
+  std::vector<Rest> all(ready_.size());
+  for (Rest& rest : all) rest = ready_.pop();
+  std::ranges::stable_sort(all, {},
+                           [](const Rest& rest) { return rest.block.target / kTargetsPerTile; });
+  for (const Rest& rest : all) ready_.push(rest);
 }
 
 Piece BlockQueue::front(std::size_t max_payload) const {

@@ -23,6 +23,9 @@ class BlockQueue {
   std::uint64_t push(const Block& block);
   void on_open(const Targets& open);
   void on_all_open();
+  /// Orders blocks in ordinary memory so that a few targets get theirs from all sources in a row.
+  /// Each end then copies several with one system call, where the target's would copy only one.
+  void tile();
 
   /// Of all that is left, and of the part whose targets are open.
   std::uint64_t cost() const { return ready_cost_ + waiting_cost_; }
@@ -83,6 +86,7 @@ class BlockQueue {
   Queue<Rest> ready_;
   Queue<Rest> waiting_;
   Targets open_;
+  std::size_t untiled_ = 0;
   bool all_open_ = false;
   bool has_news_ = false;
   std::uint64_t ready_cost_ = 0;

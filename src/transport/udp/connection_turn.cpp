@@ -244,6 +244,7 @@ void Connection::fill_train(BlockQueue& queue) {
   const std::size_t max_payload = socket_.egress.max_payload(peer());
   // The pacer sees a piece only when it is launched.
   const std::uint64_t most = socket_.egress.pacer().rate() != 0 ? 0 : windows_.largest_train();
+  queue.tile();
   if (!queue.has_sent && !queue.has_asked) unanswered_.push_back(&queue);
   std::size_t bytes = 0;
   const auto is_full_for = [&](std::size_t payload) {
