@@ -95,6 +95,8 @@ class EngineLoop {
     } while (socket_.may_have_more() && ++reads < most_reads_);
     if (!socket_.may_have_more()) drained_at_ = now;
     if constexpr (requires { logic.read_rings(); }) logic.read_rings();
+    if constexpr (requires { logic.data_egress(); })
+      logic.data_egress().fetch_into(socket_.rooms());
     const bool worked = logic.finish();
     if constexpr (requires { Logic::as_it_leaves; }) {
       send_singly<Logic>(logic.egress().pending());

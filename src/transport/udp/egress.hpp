@@ -34,6 +34,8 @@ class Egress {
   Bytes keep(Bytes bytes) { return link_.keep(bytes); }
   /// The same of `pieces` that have one reader, in a row. Empty if that fails.
   std::optional<Bytes> fetch(std::span<const Piece> pieces) { return fetched_.add(pieces); }
+  /// `rooms` must be free until clear().
+  void fetch_into(std::span<TrainRoom> rooms) { fetched_.borrow(rooms); }
 
   /// What new pieces for `peer` should be cut to. Larger ones travel in fragments.
   std::size_t max_payload(int peer) const { return landfall::max_payload(limit(peer).mtu); }

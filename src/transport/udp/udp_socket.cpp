@@ -95,6 +95,7 @@ UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, NodeStat
       status_(status),
       mtus_(status.paths, config.job),
       counts_(counts),
+      rooms_(std::make_unique_for_overwrite<TrainRoom[]>(kInlets)),
       inlets_(std::make_unique_for_overwrite<Inlet[]>(kInlets)),
       arrivals_(kInlets) {
   const auto turn_on = [&](int level, int option, const char* action) {
@@ -269,7 +270,7 @@ bool UdpSocket::on_misfit(const Train& train, int error, Time now) {
 std::span<const UdpSocket::Received> UdpSocket::receive() {
   for (std::size_t i = 0; i < kInlets; ++i) {
     Inlet& inlet = inlets_[i];
-    inlet.part = {inlet.bytes.data(), inlet.bytes.size()};
+    inlet.part = {rooms_[i].bytes.data(), rooms_[i].bytes.size()};
     arrivals_[i].msg_hdr = {nullptr, 0, &inlet.part, 1, inlet.control.data(), inlet.control.size(),
                             0};
   }
@@ -282,7 +283,7 @@ std::span<const UdpSocket::Received> UdpSocket::receive() {
   if (!may_have_more_) counts_.drains.add();
   received_.clear();
   for (int i = 0; i < count; ++i) {
-    Bytes train = Bytes(inlets_[i].bytes).first(arrivals_[i].msg_len);
+    Bytes train = Bytes(rooms_[i].bytes).first(arrivals_[i].msg_len);
     msghdr& message = arrivals_[i].msg_hdr;
     const std::size_t segment =
         control_value<int>(message, SOL_UDP, UDP_GRO).value_or(train.size());

@@ -39,6 +39,9 @@ class UdpSocket {
   std::span<const Received> receive();
   /// Whether the last receive() may have left more in the socket.
   bool may_have_more() const { return may_have_more_; }
+  /// Where receive() puts trains. They are still in the core's cache once those have been served,
+  /// which makes them the best place to build the trains that leave.
+  std::span<TrainRoom> rooms() { return {rooms_.get(), arrivals_.size()}; }
 
  private:
   struct Train {
@@ -53,7 +56,6 @@ class UdpSocket {
   };
 
   struct Inlet {
-    alignas(kCacheLine) std::array<std::byte, 65536> bytes;
     alignas(
         cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
     iovec part;
@@ -88,6 +90,7 @@ class UdpSocket {
   std::vector<Route> full_routes_;  ///< This send() has waited for them in vain.
   std::vector<Refused> refused_;
 
+  std::unique_ptr<TrainRoom[]> rooms_;
   std::unique_ptr<Inlet[]> inlets_;
   std::vector<mmsghdr> arrivals_;
   std::vector<Received> received_;
