@@ -20,7 +20,8 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 |---|---|---|
 | [blocks-are-puts](blocks-are-puts.md) | A block is a put to a region, on one transport for lanes and ranks. | |
 | [ordinary-memory](ordinary-memory.md) | Lanes read and write ordinary memory where it lies, behind a gate. | Its copies within a node |
-| [copy-or-lend](copy-or-lend.md) | Neighbours borrow ordinary memory too, copies have a fixed room, and the owner copies where the kernel may not. | |
+| [copy-or-lend](copy-or-lend.md) | Neighbours borrow ordinary memory too, copies have a fixed room, and the owner copies where the kernel may not. | Huge pages and tiles |
+| [huge-pages](huge-pages.md) | Lent memory moves to huge pages, its blocks go in tiles, and trains are built where others arrived. | |
 | [reader-thread](reader-thread.md) | A rank reads its neighbours through a thread that it can leave behind. | |
 | [pencils](pencils.md) | A lane counts the votes of teams that run side by side, ranks on shared cores yield, and both drivers stay. | |
 | [who-drives](who-drives.md) | When lanes move a step's blocks, and when ranks do. | |
