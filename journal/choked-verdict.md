@@ -132,7 +132,22 @@ About one error in 1,000 of either suite still comes just after 5 s. Its datagra
 | 16 kbit/s | 397 | 10 |
 
 The heartbeats to one contact take 21 kbit/s. At the last two rates they alone build a queue of 1.3 to 6 s each way, as the job starts and the fault strikes. That is a
-[hidden queue](bugs/hidden-queue.md). In each of the eight splits that were traced, some node had no answer to any flood. Rarer heartbeats would move this limit, so it is not shown to be the lowest.
+[hidden queue](bugs/hidden-queue.md). In each of the eight splits that were traced, some node had no answer to any flood.
+
+**These splits are neither removed nor proved forced.** They are no regression: with the same suites, 0.4.1 splits 32 of 200 jobs at 24 kbit/s, and 159 of 200 at 200 kbit/s.
+Two causes were found. A node whose heartbeats come 0.5 s late takes itself for deaf and beats every 10 ms, which fills its own port before the queue is believed. It must beat so to be heard between two faults.
+And a datagram of 1,500 bytes takes 0.5 s at 24 kbit/s, which is the longest lull that a queue may have. The guess was that rarer heartbeats would help. In 1,000 schedules each:
+
+| Trial | 24 kbit/s: ended without a fault, split | 16 kbit/s |
+|---|--:|--:|
+| As built | 64, 1 | 369, 3 |
+| Behind a queue of 0.6 s, a beat goes to one contact | 61, 2 | 365, 1 |
+| The same in every second beat | 73, 36 | 360, 23 |
+| No urgent beats while heartbeats take 0.2 s | 33, 1 | 289, 18 |
+| That, with one contact a beat | 4, 6 | 188, 11 |
+| A lull of 1 s, which triples the late errors of `strays_in_turn` | 44, 0 | 283, 4 |
+
+None was kept. Most only turn jobs that end at once into jobs that live long enough to split. A remedy would need heartbeats of far under 268 bytes, and would only move the limit.
 
 **The error is still late** on these ports, since it waits for the decisions. If a member dies during a choked verdict, the others wait ten periods for it, which is up to 10 s while their ports stay full.
 

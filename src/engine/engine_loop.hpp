@@ -75,7 +75,8 @@ class EngineLoop {
 
  private:
   static constexpr Duration kLongestSleep = HeldLanes::kLongestSleep;
-  static constexpr Duration kIdleSleep = std::chrono::seconds(10);
+  /// A lost wake-up would stall a step for so long.
+  static constexpr Duration kIdleSleep = std::chrono::seconds(3);
 
   template <class Logic>
   bool pass(Logic& logic, Time now) {
