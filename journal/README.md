@@ -101,6 +101,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [fortran-arguments](fortran-arguments.md) | Typed arguments, and plans only on memory that lasts. | The search for pointers and copies |
 | [openshmem-statics](openshmem-statics.md) | Static variables stay where they are, and the engine reaches them through `/proc/self/mem`. | |
 | [standards-assumptions](standards-assumptions.md) | What the bindings assume about MPI, OpenSHMEM and PMIx. | |
+| [status](status.md) | Engines fetch each other's reports on request. A slow link is named by its queue, and a slow machine by measures that do not depend on the program. | |
 | [slow-rank](slow-rank.md) | A slow rank is named by its CPU time too. | |
 | [simulator](simulator.md) | The product's protocol code runs in virtual time. | |
 | [history-checker](history-checker.md) | What real runs record, so that they can be judged. | |

@@ -70,7 +70,10 @@ int run_status(bool as_json) {
       has_seen_one = true;
     }
   }
-  if (jobs.empty() && !has_seen_one) log_line("no job of this user is running on this machine");
+  if (jobs.empty() && !has_seen_one)
+    log_line(
+        "no job of this user has a node on this machine. A spare has none, nor has a job that is "
+        "restarting");
   if (as_json) {
     const StatusJson all = {{"jobs", jobs}};
     fmt::print("{}\n", all.dump(-1, ' ', false, StatusJson::error_handler_t::replace));

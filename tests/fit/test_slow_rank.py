@@ -121,6 +121,23 @@ class Summary(LaunchTest):
         self.assertEqual(findings(self.summarize(file)),
                          ["Slow: rank 3 (node 1) computed 20% longer than the median rank."])
 
+    def test_a_rank_that_waits_in_mpi_for_a_slow_card_is_not_blamed(self):
+        file = write_timeline(self.folder / "a", range(6), lambda rank, step: 3000 * (rank == 4),
+                              cpu=lambda rank: 8000 if rank == 4 else 5000)
+        self.assertEqual([line[:12] for line in findings(self.summarize(file))],
+                         2 * ["Slow: rank 4"])
+        with file.open("a") as end:
+            for node in range(3):
+                links = [{"rail": 0, "to": to, "peers": 2 if to < 0 else 1, "sent": 1e6,
+                          "received": 1e6, "wait": 0.02 if node == 1 else 1e-4, "loss": 0,
+                          "speed": 1} for to in range(-1, 3) if to != node]
+                end.write(",\n" + json.dumps({"ph": "M", "name": "links", "pid": 1 + node, "args": {
+                    "host": f"h{node}", "cards": ["e0"], "may_wait_elsewhere": True,
+                    "links": links}}))
+        self.assertEqual(findings(self.summarize(file)),
+                         ["Slow: card e0 of node 1 on h1: what it sends waits 20.000 ms in queues, "
+                          "against 0.100 ms elsewhere."])
+
     def test_a_file_may_be_closed_or_cut_anywhere(self):
         file = write_timeline(self.folder / "a", [0, 1], lambda rank, step: 0)
         whole = file.read_text()

@@ -1,7 +1,7 @@
 # `landfall status`, and naming what slows a job.
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-add_executable(status_unit_tests causes_test.cpp survey_test.cpp)
+add_executable(status_unit_tests causes_test.cpp processor_test.cpp survey_test.cpp)
 target_link_libraries(status_unit_tests PRIVATE landfall_status GTest::gmock_main)
 gtest_discover_tests(status_unit_tests TEST_PREFIX status. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 120)

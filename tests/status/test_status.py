@@ -105,14 +105,17 @@ class Running(StatusTest):
         self.assertEqual(len(self.await_status(lambda job: job["name"] == "ice")["ranks"]), 1)
         self.stop(first, second)
 
-    def test_the_last_checkpoint(self):
-        launcher = self.run_here("--nodes 2 --max-restarts 1")
-        self.assertIsNone(self.await_status(all_answer)["checkpoint"])
+    def test_the_spares_and_the_last_checkpoint(self):
+        options = "--nodes 2 --heap 1MiB --spare-nodes 1 --max-restarts 3"
+        launchers = [self.launch_node(node, options, RANK, 1024, 200) for node in range(3)]
+        job = self.await_status(lambda job: job["spares"] and job["spares"]["count"] == 1)
+        self.assertEqual((job["run_id"], job["restarts"], job["checkpoint"]),
+                         ("test", {"used": 0, "most": 3}, None))
         (self.folder / "save").touch()
         first = self.await_status(lambda job: job["checkpoint"])["checkpoint"]["step"]
         self.await_status(lambda job: job["checkpoint"] and job["checkpoint"]["step"] > first)
-        self.assertRegex(status().stdout, r"Last checkpoint: step \d+, .* ago")
-        self.stop(launcher)
+        self.assertRegex(status().stdout, r"Last checkpoint: step \d+, .* ago\nSpares: ")
+        self.stop(*launchers)
 
 
 class Stuck(StatusTest):
