@@ -27,7 +27,7 @@ same agreed error after 3.43 s, and after 3.45 s when nobody asked. That is one 
 
 ## What it costs a step
 
-Ranks reuse the clock readings that a wait has anyway. Sockets count in their own memory, and add to the node's totals every 100 ms.
+A step takes one more reading of the clock, and a plan's start two, which came after this timing. Sockets count in their own memory, and add to the node's totals every 100 ms.
 The same commit was timed alternately on 16 cores, with all counting and the thread compiled out. This is the p50, as the median and range of the runs.
 
 | Step | Runs of each | Without | With |
@@ -67,6 +67,12 @@ A slow card beside a sound one gets no data, and so has no queue. The first gues
 
 A sender that loses its core between stamping a datagram and sending it shows a time slice as a queue. The price of the last two rules is that on such a machine
 a throttled card of two may be named by only one of its paths, or not at all.
+
+## A slow rank
+
+A running job has no CPU time for each step, which would take two system calls. `status` uses the time outside the library instead.
+At first a wait counted only from its first pass to its last sleep (`a95cde91`). Sending and copying then passed for computing, and `status` named sound ranks in four of five
+runs of `landfall bench`, by up to 225%. With the whole call counted, it names only the root of a gather or broadcast, which does check or stamp all the bytes.
 
 ## A slow machine
 

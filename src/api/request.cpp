@@ -61,13 +61,16 @@ bool Request::test(Session::Call& call) {
     check_nobody_left(call);
     return false;
   });
-  if (decided) call.aborting_without_heap([&] { conclude(call, {}); });
+  if (decided) call.aborting_without_heap([&] { conclude(call, {}, clock_now()); });
   return decided;
 }
 
 VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
                          const std::function<void()>& meanwhile) {
   call.timeline().begin_wait();
+  // A root or leader sends and copies in the first and last pass, which is no work of the program.
+  Time now = clock_now();
+  const ActivityLog::Waiting counted(call.activity(), now);
   closing_on_error(call, step_, [&] {
     call.await([&] { return is_decided(); },
                [&] {
@@ -77,11 +80,15 @@ VoteHeader Request::wait(Session::Call& call, std::span<std::byte> values,
                });
     return true;
   });
-  return call.aborting_without_heap([&] { return conclude(call, values); });
+  now = clock_now();
+  return call.aborting_without_heap([&] { return conclude(call, values, now); });
 }
 
 void Request::poll(Session::Call& call) {
+  Time now = clock_now();
+  const ActivityLog::Waiting counted(call.activity(), now);
   closing_on_error(call, step_, [&] { return call.poll(), true; });
+  now = clock_now();
 }
 
 void Request::withdraw(Session::Call& call) {
@@ -93,9 +100,8 @@ void Request::withdraw(Session::Call& call) {
   call.steps().close(step_);
 }
 
-VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values) {
+VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values, Time now) {
   const VoteHeader decision = step_.decision().header;
-  const Time now = clock_now();
   const bool is_leaving = step_.vote().arguments.operation == Operation::leave;
   const Time started_at = step_.started_at();
   const StepReport report = step_.report(now);

@@ -38,7 +38,7 @@ class Request {
   void withdraw(Session::Call& call);
 
  private:
-  VoteHeader conclude(Session::Call& call, std::span<std::byte> values);
+  VoteHeader conclude(Session::Call& call, std::span<std::byte> values, Time now);
   void check_nobody_left(Session::Call& call);
 
   Session& session_;

@@ -8,7 +8,7 @@ namespace landfall {
 namespace {
 
 constexpr float kLongWait = 1;
-/// The windows of two nodes are not the same, and a rank's sending counts as its own work.
+/// The windows of two nodes are not the same, and preparing a step counts as the rank's own work.
 constexpr double kUncertainShare = 0.05;
 
 /// Each of a node's ranks may be the last in some steps.
