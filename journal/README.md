@@ -57,6 +57,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 |---|---|---|
 | [loss-and-windows](loss-and-windows.md) | Timers only probe, and credit bounds what is on its way. | Its windows, by blocks-are-puts |
 | [slow-nodes](slow-nodes.md) | Each rank's windows, where some nodes are slow. | By blocks-are-puts |
+| [fabric](fabric.md) | RDMA writes carry the datagrams of the one protocol, into rings of the engine. | |
 | [shared-links](shared-links.md) | Nodes follow each path's MTU, and do not drown their own heartbeats. | |
 | [data-path](data-path.md) | Plain system calls and one copy, against io_uring and zero-copy. | |
 | [trains](trains.md) | What a byte costs a lane: accounting by trains, against splicing, huge pages and a fused checksum. | |

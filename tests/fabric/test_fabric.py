@@ -140,17 +140,15 @@ class Brinewave(FabricTest):
 class LinkTest(FabricTest):
     """Two nodes, whose fabric can be cut while their datagrams pass."""
 
-    def start_nodes(self, options=""):
+    def start_nodes(self):
         if IS_VERBS:
             # Before the traffic starts, since a new qdisc may refuse a packet.
             shell("tc qdisc replace dev link0 root netem")
         self.addCleanup(self.heal)
         self.nodes = [
             self.launch_node(node, f"--nodes 2 --lanes 1 --port {self.port + 8} {FABRIC} "
-                             f"--interface {card} {options}", lab.TRAFFIC, 1 << 20,
-                             lab.UNTIL_STOPPED)
+                             f"--interface {card}", lab.TRAFFIC, 1 << 20, lab.UNTIL_STOPPED)
             for node, card in enumerate(CARDS)]
-        self.await_rounds()
 
     def await_rounds(self):
         self.nodes[0].await_text("round", self.nodes[0].text.count("round") + 5)
@@ -172,7 +170,7 @@ class LinkTest(FabricTest):
     def expect_errors_within_5_s(self, pattern):
         began = time.monotonic()
         for node in self.nodes:
-            node.await_text(" failed: ")
+            node.await_text("on the fabric")
         self.assertLess(time.monotonic() - began, 5)
         self.all_fail(self.nodes, pattern)
 
@@ -180,6 +178,7 @@ class LinkTest(FabricTest):
 class DeadPort(LinkTest):
     def test_is_an_error_although_heartbeats_pass(self):
         self.start_nodes()
+        self.await_rounds()
         self.cut()
         self.expect_errors_within_5_s("has not answered node . on the fabric")
 
@@ -187,6 +186,7 @@ class DeadPort(LinkTest):
 class ShortCut(LinkTest):
     def test_of_2_s_is_harmless(self):
         self.start_nodes()
+        self.await_rounds()
         self.cut()
         time.sleep(2)
         self.heal()
@@ -198,14 +198,19 @@ class ShortCut(LinkTest):
 
 class FailedWrite(LinkTest):
     def test_is_named(self):
-        # tcp reports only writes that the kernel has yet to take, so that must take little.
-        shell("sysctl -qw net.ipv4.tcp_wmem='4096 4096 4096'")
-        self.start_nodes("--network none")
         if IS_VERBS:
+            self.start_nodes()
+            self.await_rounds()
             self.addCleanup(shell, "ip link set link0 up")
             shell("ip link set link0 down")
         else:
-            self.filter("reject with tcp reset")
+            # tcp reports only a write that the kernel has yet to take. So that takes less than the
+            # first block, which draws the reset.
+            shell("sysctl -qw net.ipv4.tcp_wmem='4096 4096 4096'",
+                  "ip link set lo mtu 1500 gso_max_segs 1")
+            self.filter("ip length > 1000 reject with tcp reset")
+            self.start_nodes()
+            self.nodes[0].await_text("2 ranks on 2 nodes")
         self.expect_errors_within_5_s(r"a write from node . to node .* failed on the fabric: \w")
 
 

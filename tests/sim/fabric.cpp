@@ -29,9 +29,8 @@ void Fabric::Port::report(const Event& event) {
 }
 
 Fabric::Port& Fabric::add_port(int node, int lane, std::size_t bytes,
-                               std::function<void()> on_event) {
-  return ports_.try_emplace({node, lane}, *this, node, lane, bytes, std::move(on_event))
-      .first->second;
+                               const std::function<void()>& on_event) {
+  return ports_.try_emplace({node, lane}, *this, node, lane, bytes, on_event).first->second;
 }
 
 void Fabric::act() {

@@ -55,7 +55,7 @@ class Fabric final : Actor {
     std::map<int, Time> retry_at_;
   };
 
-  Port& add_port(int node, int lane, std::size_t bytes, std::function<void()> on_event);
+  Port& add_port(int node, int lane, std::size_t bytes, const std::function<void()>& on_event);
 
  private:
   struct Transfer {
