@@ -18,6 +18,7 @@ Two launchers at once handed on 256 MiB each in 1.0 s, and 1 GiB each in 2.8 to 
 | The pieces are enough. | All that stay may have stored a checkpoint that the leavers never did. The heir keeps the leaver's history too. This one was foreseen, and is now a planted bug. |
 | A leaver's time limits can run from its last change of phase. | A spare had long been idle, so it left at once with what it had inherited. |
 | If all members that it hears are running, the job does not need it. | It had accepted that plan itself, and was the one that they waited for. |
+| Once a leaver is gone, every launcher knows what its heir has. | After a cut, the leaver's last word came first, and the checkpoint was called lost. The 3 s before that verdict now begin anew. |
 | A coordinator may go once its own pieces are safe. | Followers whose signals came later found no heir. It now stays until none has needed one for 1 s. |
 
 ## A machine that stays slow

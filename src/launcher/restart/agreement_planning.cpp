@@ -191,9 +191,8 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
   if (is_first && !unmet_spares().empty()) {
     prospect = {std::nullopt, name_all("spare launcher", unmet_spares()) + " did not join"};
   }
-  // The missing pieces may be with those that wait for another plan, or on their way to an heir.
-  if (prospect.is_loss() && (others_are_busy || hears_a_leaver()))
-    prospect = {std::nullopt, kDisagreement};
+  // The missing pieces may be with those that wait for another plan.
+  if (prospect.is_loss() && others_are_busy) prospect = {std::nullopt, kDisagreement};
   set_advice(others_are_busy ? "" : prospect.advice, prospect.is_outage);
   if (outage_since_) {
     // All who are needed live, and to give up would drop their checkpoint.

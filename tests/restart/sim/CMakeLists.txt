@@ -45,6 +45,9 @@ set_tests_properties(restart.simulator.reboots restart.simulator.memory restart.
 
 # Both holders of a restored piece are lost, and a launcher that was cut off has it.
 add_test(NAME restart.simulator.earlier_holder COMMAND simulate-restarts --theme twins --seed 234879)
+# A launcher hears of an heir's pieces only after their first holder has left.
+add_test(NAME restart.simulator.late_heir
+         COMMAND simulate-restarts --theme twins --followers --shutdowns --seed 15972)
 
 add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp
                               ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
@@ -136,8 +139,8 @@ plant_in_launcher(pieces_are_not_handed_on "P8: a job that could" agreement_leav
                   "is_needless || is_hopeless" "true" --shutdowns)
 plant_in_launcher(heirs_forget_what_was_stored "P8: a job that could" planner.cpp
                   "histories.push_back(&inherited)" "continue" --shutdowns)
-plant_in_launcher(handing_on_is_not_awaited "P8: a job that could" agreement_planning.cpp
-                  "(others_are_busy || hears_a_leaver())" "others_are_busy" --shutdowns)
+plant_in_launcher(handing_on_is_not_awaited "P8: a job that could" attempt_agreement.cpp
+                  "if (news.is_leaving)" "if (false)" --shutdowns)
 
 # These show only where machines are slow, or ranks hang.
 plant_in_launcher(useless_moves_are_repeated "move: one that" agreement_pace.cpp
