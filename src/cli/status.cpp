@@ -38,9 +38,9 @@ std::optional<JobReport> read_answer(const Fd& engine, Time greeting_due) {
 
 /// Empty if the job has ended, or is another user's.
 std::optional<JobReport> ask_any(const std::vector<std::string>& sockets) {
-  std::optional<pid_t> silent;
+  pid_t silent = -1;
   for (const Duration patience : {kFirstPatience, kLastPatience}) {
-    silent.reset();
+    silent = -1;
     const Time deadline = clock_now() + kLastPatience;
     for (const std::string& socket : sockets) {
       const Fd engine = connect_for_status(socket);
@@ -50,11 +50,11 @@ std::optional<JobReport> ask_any(const std::vector<std::string>& sockets) {
       if (clock_now() >= deadline) break;
     }
   }
-  if (!silent) return std::nullopt;
+  if (silent < 0) return std::nullopt;
   throw Error(Code::startup,
               fmt::format("its engine on this machine, process {}, does not answer. The job may be "
                           "suspended; otherwise ask on another of its machines",
-                          *silent));
+                          silent));
 }
 
 }  // namespace
