@@ -36,7 +36,8 @@ The same commit was timed alternately on 16 cores, with all counting and the thr
 | Barrier, 4×4, `--network none` | 10 | 51 µs (40 to 60) | 45 µs (42 to 57) |
 | Barrier, 1×8 | 34 | 4.0 µs (3.4 to 4.3) | 3.9 µs (3.7 to 4.4) |
 
-The machine was too noisy to show less than about 5%.
+The machine was too noisy to show less than about 5%. With the further reading, the barrier of 1×8 took 3.6 µs both ways, in 23 runs of each.
+The other two were then eight times slower both ways, and showed nothing.
 
 ## A slow link
 
