@@ -10,7 +10,6 @@
 #include "base/valgrind.hpp"
 #include "runtime/heap_size.hpp"
 #include "runtime/ordinary_pages.hpp"
-#include "runtime/shared_pages.hpp"
 #include "settings/memory.hpp"
 #include "shm/segment.hpp"
 
@@ -120,7 +119,7 @@ bool Memory::may_be_reached(Bytes range) const {
 }
 
 bool Memory::may_alias(const Extent& read, const Extent& written) const {
-  return may_share_pages(read, written);
+  return shared_pages_.may_alias(read, written);
 }
 
 void Memory::open_to_node(const Segment& segment) {

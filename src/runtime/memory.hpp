@@ -10,6 +10,7 @@
 #include "runtime/backing.hpp"
 #include "runtime/copy_thread.hpp"
 #include "runtime/huge_pages.hpp"
+#include "runtime/shared_pages.hpp"
 #include "shm/exposed_memory.hpp"
 #include "shm/gate.hpp"
 #include "shm/lazy_mapping.hpp"
@@ -130,6 +131,7 @@ class Memory final : public NodeMemory {
   std::deque<Neighbour> neighbours_;
   const Segment* segment_ = nullptr;
   mutable HugePages huge_pages_;
+  SharedPages shared_pages_;
   std::optional<Gate> gate_;
   std::optional<CopyThread> copy_thread_;
   std::unique_ptr<ReaderThread> reader_thread_;

@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <array>
 
-#include "base/fd.hpp"
-
 namespace landfall {
 
-bool all_pages_are(const Extent& addresses, PageState state) {
+Fd open_page_map() { return Fd(open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC)); }
+
+bool all_pages_are(const Fd& page_map, const Extent& addresses, PageState state) {
   constexpr std::uint64_t kPresent = std::uint64_t{1} << 63;
   constexpr std::uint64_t kOfFile = std::uint64_t{1} << 61;
   constexpr std::uint64_t kExclusive = std::uint64_t{1} << 56;
@@ -19,10 +19,9 @@ bool all_pages_are(const Extent& addresses, PageState state) {
 
   std::uint64_t page = addresses.offset / getpagesize();
   const std::uint64_t end = divide_up(addresses.offset + addresses.bytes, getpagesize());
-  const Fd file(open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
   for (std::array<std::uint64_t, 256> room{}; page < end; page += room.size()) {
     const std::span entries = std::span(room).first(std::min(room.size(), end - page));
-    const ssize_t got = pread(file.get(), room.data(), entries.size_bytes(),
+    const ssize_t got = pread(page_map.get(), room.data(), entries.size_bytes(),
                               static_cast<off_t>(page * sizeof room[0]));
     if (got != static_cast<ssize_t>(entries.size_bytes()) || std::ranges::any_of(entries, is_other))
       return false;

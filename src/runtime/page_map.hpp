@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/extent.hpp"
+#include "base/fd.hpp"
 
 namespace landfall {
 
@@ -9,7 +10,8 @@ enum class PageState : std::uint8_t {
   unshared,   ///< Nor is it the page of zeroes, or shared with a child.
 };
 
+Fd open_page_map();
 /// False too if Linux cannot be asked.
-bool all_pages_are(const Extent& addresses, PageState state);
+bool all_pages_are(const Fd& page_map, const Extent& addresses, PageState state);
 
 }  // namespace landfall

@@ -1,83 +1,134 @@
 #include "runtime/shared_pages.hpp"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 #include <limits>
+#include <sstream>
 
-#include "base/fd.hpp"
+#include "runtime/page_map.hpp"
 
 namespace landfall {
 namespace {
 
-/// Whether all these pages are there, and belong to no file. It spares most calls the maps.
-bool is_private(const Extent& addresses) {
-  constexpr std::uint64_t kPresent = std::uint64_t{1} << 63;
-  constexpr std::uint64_t kOfFile = std::uint64_t{1} << 61;
-  constexpr std::uint64_t kMostPages = 4096;  // The maps are read sooner than more.
-  std::uint64_t page = addresses.offset / getpagesize();
-  const std::uint64_t end = divide_up(addresses.offset + addresses.bytes, getpagesize());
-  if (end - page > kMostPages) return false;
-  const Fd file(open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC));
-  for (std::array<std::uint64_t, 256> room{}; page < end; page += room.size()) {
-    const std::span entries = std::span(room).first(std::min(room.size(), end - page));
-    const ssize_t got = pread(file.get(), room.data(), entries.size_bytes(),
-                              static_cast<off_t>(page * sizeof room[0]));
-    const auto is_other = [](std::uint64_t entry) {
-      return (entry & (kPresent | kOfFile)) != kPresent;
-    };
-    if (got != static_cast<ssize_t>(entries.size_bytes()) || std::ranges::any_of(entries, is_other))
-      return false;
-  }
-  return true;
-}
+/// The argument of PROCMAP_QUERY, which the headers of Linux before 6.11 lack.
+struct MapQuery {
+  static constexpr std::uint64_t kShared = 0x08;
+  static constexpr std::uint64_t kOrNext = 0x10;
 
-/// Addresses that show a file.
-struct View {
-  std::string device;
+  std::uint64_t size = sizeof(MapQuery);
+  std::uint64_t query_flags = kOrNext;
+  std::uint64_t address = 0;
+  // The answer.
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  std::uint64_t flags = 0;
+  std::uint64_t page_size = 0;
+  std::uint64_t offset = 0;
   std::uint64_t inode = 0;
-  std::uint64_t shift = 0;  ///< From an offset in the file to its address.
-  Extent offsets{};
+  std::uint32_t device_major = 0;
+  std::uint32_t device_minor = 0;
+  std::array<std::uint64_t, 3> name_and_build_id = {};
 };
+constexpr unsigned long kQueryMap = _IOWR('f', 17, MapQuery);
+
+/// Empty if the mapping from `start` to `end` has none of the `addresses`.
+Extent part_of(const Extent& addresses, std::uint64_t start, std::uint64_t end) {
+  const std::uint64_t from = std::max(start, addresses.offset);
+  return {from, std::max(from, std::min(end, addresses.offset + addresses.bytes)) - from};
+}
 
 }  // namespace
 
-bool may_share_pages(const Extent& read, const Extent& written) {
-  if (read.bytes == 0 || written.bytes == 0 || is_private(written) || is_private(read))
-    return false;
-  std::vector<View> sources;
-  std::vector<View> targets;
-  std::ifstream maps("/proc/thread-self/maps");
+// The maps of a thread cannot be read once it has ended, unless it was the main one.
+SharedPages::SharedPages()
+    : maps_(open("/proc/self/maps", O_RDONLY | O_CLOEXEC)), pagemap_(open_page_map()) {}
+
+SharedPages::Views SharedPages::query_views(const Extent& addresses) const {
+  std::vector<View> views;
+  for (MapQuery query{.address = addresses.offset};
+       query.address - addresses.offset < addresses.bytes; query.address = query.end) {
+    if (ioctl(maps_.get(), kQueryMap, &query) != 0) return std::nullopt;
+    const std::uint64_t shift = query.start - query.offset;
+    const bool is_shared = (query.flags & MapQuery::kShared) != 0;
+    const Extent part = part_of(addresses, query.start, query.end);
+    if (part.bytes == 0 || (query.inode == 0 && !is_shared)) continue;
+    views.push_back({makedev(query.device_major, query.device_minor),
+                     query.inode,
+                     shift,
+                     {part.offset - shift, part.bytes},
+                     is_shared});
+  }
+  return views;
+}
+
+SharedPages::Views SharedPages::read_views(const Extent& addresses) const {
+  std::stringstream maps;
+  {
+    const std::scoped_lock lock(reading_);
+    std::array<char, 4096> room;
+    off_t done = 0;
+    for (ssize_t got = 0; (got = pread(maps_.get(), room.data(), room.size(), done)) != 0;
+         done += got) {
+      if (got < 0 || !maps.write(room.data(), got)) return std::nullopt;
+    }
+    if (done == 0) return std::nullopt;
+  }
+  std::vector<View> views;
   std::uint64_t start = 0;
   std::uint64_t end = 0;
   std::uint64_t offset = 0;
+  std::uint64_t inode = 0;
+  unsigned device_major = 0;
+  unsigned device_minor = 0;
   std::string rights;
-  char dash = 0;
-  for (View view; maps >> std::hex >> start >> dash >> end >> rights >> offset >> view.device >>
-                  std::dec >> view.inode;
+  for (char sign = 0; maps >> std::hex >> start >> sign >> end >> rights >> offset >>
+                      device_major >> sign >> device_minor >> std::dec >> inode;
        maps.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {
-    if (start >= std::max(read.offset + read.bytes, written.offset + written.bytes)) break;
-    const auto note = [&](const Extent& addresses, std::vector<View>& views) {
-      const std::uint64_t from = std::max(start, addresses.offset);
-      const std::uint64_t to = std::min(end, addresses.offset + addresses.bytes);
-      view.shift = start - offset;
-      view.offsets = {from - view.shift, to - from};
-      if (from < to) views.push_back(view);
+    if (start >= addresses.offset + addresses.bytes) return views;
+    const std::uint64_t shift = start - offset;
+    const Extent part = part_of(addresses, start, end);
+    if (part.bytes == 0) continue;
+    views.push_back({makedev(device_major, device_minor),
+                     inode,
+                     shift,
+                     {part.offset - shift, part.bytes},
+                     rights.ends_with('s')});
+  }
+  return maps.eof() ? Views(std::move(views)) : std::nullopt;
+}
+
+/// Whether all these pages are there, and belong to no file.
+bool SharedPages::is_private(const Extent& addresses) const {
+  constexpr std::uint64_t kMostPages = 4096;  // The maps are read sooner than more.
+  return addresses.bytes <= kMostPages * getpagesize() &&
+         all_pages_are(pagemap_, addresses, PageState::anonymous);
+}
+
+/// It may leave out memory that belongs to no file. Before Linux 6.11 only the text of the maps
+/// names the files. Reading that costs more than a small step, so the pages' flags come first.
+SharedPages::Views SharedPages::views_of(const Extent& addresses) const {
+  if (Views views = query_views(addresses)) return views;
+  return is_private(addresses) ? Views(std::in_place) : read_views(addresses);
+}
+
+bool SharedPages::may_alias(const Extent& read, const Extent& written) const {
+  if (read.bytes == 0 || written.bytes == 0) return false;
+  const Views sources = views_of(read);
+  if (sources && sources->empty()) return false;
+  const Views targets = views_of(written);
+  if (!targets) return true;
+  return std::ranges::any_of(*targets, [&](const View& target) {
+    const auto shows_target = [&](const View& source) {
+      return source.device == target.device && source.inode == target.inode &&
+             source.shift != target.shift && overlap(source.offsets, target.offsets);
     };
-    note(read, sources);
-    if (rights.ends_with('s')) note(written, targets);
-  }
-  for (const View& source : sources) {
-    for (const View& target : targets) {
-      if (source.device == target.device && source.inode == target.inode &&
-          source.shift != target.shift && overlap(source.offsets, target.offsets))
-        return true;
-    }
-  }
-  return maps.fail() && !maps.eof();
+    return target.is_shared && (!sources || std::ranges::any_of(*sources, shows_target));
+  });
 }
 
 }  // namespace landfall

@@ -15,12 +15,12 @@
 
 namespace landfall::test {
 
-/// By default as under Yama. An engine that this rank starts inherits the filter.
-inline void forbid_calls_by_pid(unsigned action = SECCOMP_RET_ERRNO | EPERM) {
+/// An engine that this rank starts inherits the filter.
+inline void forbid_calls(unsigned first, unsigned second, unsigned action) {
   std::array<sock_filter, 5> filter = {{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 2, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_writev, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, first, 2, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, second, 1, 0),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
       BPF_STMT(BPF_RET | BPF_K, action),
   }};
@@ -28,6 +28,11 @@ inline void forbid_calls_by_pid(unsigned action = SECCOMP_RET_ERRNO | EPERM) {
   if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
       prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0)
     throw std::system_error(errno, std::generic_category(), "seccomp");
+}
+
+/// By default as under Yama.
+inline void forbid_calls_by_pid(unsigned action = SECCOMP_RET_ERRNO | EPERM) {
+  forbid_calls(SYS_process_vm_readv, SYS_process_vm_writev, action);
 }
 
 /// While it lasts, this thread cannot open its /proc/self/mem. Root may then be unable to start an

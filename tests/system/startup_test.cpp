@@ -10,20 +10,12 @@
 #include "base/fd.hpp"
 #include "base/scope_exit.hpp"
 #include "harness.hpp"
+#include "limits.hpp"
 
 namespace landfall::test {
 namespace {
 
 void join() { const Job job(bootstrap()); }
-
-/// Lowers a soft limit until the result goes out of scope.
-auto lower_limit(int resource, rlim_t most) {
-  rlimit before{};
-  getrlimit(resource, &before);
-  const rlimit lowered{most, before.rlim_max};
-  checked(setrlimit(resource, &lowered), "lower a limit");
-  return ScopeExit([=] { setrlimit(resource, &before); });
-}
 
 int bound_ports() {
   int count = 0;
