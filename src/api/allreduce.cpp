@@ -16,39 +16,44 @@ constexpr std::size_t kMostBytesEverywhereInANode = 64 << 10;
 /// Between nodes, slices smaller than a datagram would only add datagrams.
 constexpr std::size_t kLeastSliceBytes = 8 << 10;
 constexpr std::size_t kLeastSliceBytesInANode = 256;
+// A rank holds its slice of every member's part, and may copy a part on its way out and back in.
+// That stays under 16 MiB.
+constexpr std::size_t kMostBytesInAPart = 3 << 20;
+constexpr std::size_t kMostContributions = 8 << 20;
 
 bool is_one_node(const Team::State& team) { return team.membership()->nodes() == 1; }
 
-/// Room for one block from each member.
+/// Room for one block from each member. The blocks have one size, of up to `most_bytes`.
 class Contributions {
  public:
-  Contributions(const Team::State& team, std::size_t block_bytes)
+  Contributions(const Team::State& team, std::size_t most_bytes)
       : session_(*team.session()),
-        lease_(team.session()->memory(), block_bytes * team.membership()->size()),
-        blocks_(lease_.data(), block_bytes * team.membership()->size()),
-        block_bytes_(block_bytes) {}
+        members_(team.membership()->size()),
+        lease_(session_.memory(), most_bytes * members_) {}
 
-  std::span<std::byte> blocks() const { return blocks_; }
+  std::span<std::byte> blocks(std::size_t block_bytes) const {
+    return {lease_.data(), block_bytes * members_};
+  }
 
   /// Combines them in rank order, into the first.
-  Bytes reduce(const Arguments& arguments) const {
-    constexpr std::size_t kPart = LongWork::kBytesBetweenChecks;
+  Bytes reduce(std::size_t block_bytes, const Arguments& arguments) const {
+    constexpr std::size_t kPiece = LongWork::kBytesBetweenChecks;
+    const std::span all = blocks(block_bytes);
     LongWork work([this] { session_.check_not_failed(); });
-    for (std::size_t at = block_bytes_; at < blocks_.size(); at += block_bytes_) {
-      for (std::size_t done = 0; done < block_bytes_; done += kPart) {
-        const Bytes part = blocks_.subspan(at + done, std::min(kPart, block_bytes_ - done));
-        reduce_into(blocks_.data() + done, part, arguments.scalar, arguments.reduction);
-        work.count(part.size());
+    for (std::size_t at = block_bytes; at < all.size(); at += block_bytes) {
+      for (std::size_t done = 0; done < block_bytes; done += kPiece) {
+        const Bytes piece = all.subspan(at + done, std::min(kPiece, block_bytes - done));
+        reduce_into(all.data() + done, piece, arguments.scalar, arguments.reduction);
+        work.count(piece.size());
       }
     }
-    return blocks_.first(block_bytes_);
+    return all.first(block_bytes);
   }
 
  private:
   Session& session_;
+  std::size_t members_;
   Workspace lease_;
-  std::span<std::byte> blocks_;
-  std::size_t block_bytes_;
 };
 
 Side side_of_values(std::uint64_t bytes, const Layout& layout, std::size_t element_bytes) {
@@ -137,31 +142,46 @@ void reduce_everywhere(Team::State& team, const Values& values, const Arguments&
   const Contributions all(team, values.size());
   const Schedule gather = team.schedule({Pattern::allgather,
                                          values.buffer(),
-                                         all.blocks(),
+                                         all.blocks(values.size()),
                                          0,
                                          values.layout(),
                                          {},
                                          values.element_bytes()});
   const bool any_exposed = call.exchange(gather, values.is_exposed());
-  values.write(all.reduce(arguments));
+  values.write(all.reduce(values.size(), arguments));
   if (any_exposed) call.vote();
 }
 
-/// Two steps: each member reduces one slice of everybody's values, and sends the result to all.
+/// Two steps for each part of the values: every member reduces one slice of everybody's part, and
+/// sends the result to all.
 void reduce_in_slices(Team::State& team, const Values& values, const Arguments& arguments) {
+  const Membership& members = *team.membership();
   const std::size_t element = values.element_bytes();
-  const SlicedReduction sliced(values.size() / element, element,
-                               is_one_node(team) ? kLeastSliceBytesInANode : kLeastSliceBytes,
-                               team.membership()->member(), team.membership()->size(),
-                               values.layout());
+  const std::uint64_t count = values.size() / element;
+  const std::uint64_t part = divide_up(count, divide_up(values.size(), kMostBytesInAPart));
+  const std::size_t least_bytes =
+      is_one_node(team) ? kLeastSliceBytesInANode
+                        : std::min(kLeastSliceBytes, kMostContributions / members.size());
+  const auto slice = [&](std::uint64_t first) {
+    return SlicedReduction(std::min(part, count - first), element, least_bytes, members.member(),
+                           members.size(), values.layout(), first);
+  };
   CompoundCall call(team, arguments);
-  const Contributions all(team, sliced.row_bytes());
-  const Schedule scatter = team.schedule(sliced.collect(values.buffer(), all.blocks()));
-  const Schedule gather =
-      team.schedule(sliced.share(all.blocks().first(sliced.row_bytes()), values.buffer()));
-  call.exchange(scatter);
-  all.reduce(arguments);
-  call.exchange(gather);
+  // The last part may be shorter, and then have other owners.
+  const std::uint64_t last = (count - 1) / part * part;
+  SlicedReduction sliced = slice(0);
+  const Contributions all(team,
+                          std::max(sliced.row_bytes(), last == 0 ? 0 : slice(last).row_bytes()));
+  for (std::uint64_t first = 0; first < count; first += part) {
+    if (first != 0) sliced = slice(first);
+    const std::span rows = all.blocks(sliced.row_bytes());
+    const Schedule scatter = call.schedule(sliced.collect(values.buffer(), rows));
+    const Schedule gather =
+        call.schedule(sliced.share(rows.first(sliced.row_bytes()), values.buffer()));
+    call.exchange(scatter);
+    all.reduce(sliced.row_bytes(), arguments);
+    call.exchange(gather);
+  }
 }
 
 }  // namespace

@@ -24,12 +24,24 @@ bool CompoundCall::step(const Schedule* schedule, std::span<std::byte> values, b
     ++arguments_.part;
     return decision.raised != 0;
   } catch (const Error& error) {
-    if (arguments_.part == 0 || error.ends_job() || error.code() == Code::mismatch) throw;
-    // Another thread has opened a plan over the buffer. The other members are halfway through.
-    Session::Call call(*team_.session(), Session::Call::Finishing{});
-    call.abort(std::string(to_string(arguments_.operation)) + " cannot go on: " + error.what());
-    call.fail();
+    // Another thread may have opened a plan over the buffer.
+    fail(error);
   }
+}
+
+Schedule CompoundCall::schedule(const Exchange& exchange) const try {
+  return team_.schedule(exchange);
+} catch (const Error& error) {
+  fail(error);
+}
+
+/// Call it from the handler of `error`. Once the other members are halfway through, it ends the
+/// job.
+void CompoundCall::fail(const Error& error) const {
+  if (arguments_.part == 0 || error.ends_job() || error.code() == Code::mismatch) throw;
+  Session::Call call(*team_.session(), Session::Call::Finishing{});
+  call.abort(std::string(to_string(arguments_.operation)) + " cannot go on: " + error.what());
+  call.fail();
 }
 
 }  // namespace landfall

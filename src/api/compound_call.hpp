@@ -11,6 +11,9 @@ class CompoundCall {
   /// Flushes, since the call may read its caller's memory before any step would.
   CompoundCall(Team::State& team, const Arguments& arguments);
 
+  /// After the first step, a refusal ends the job.
+  Schedule schedule(const Exchange& exchange) const;
+
   // Each returns whether any member gave `raise`.
 
   /// `values` are replaced by their reduction.
@@ -19,6 +22,7 @@ class CompoundCall {
 
  private:
   bool step(const Schedule* schedule, std::span<std::byte> values, bool raise);
+  [[noreturn]] void fail(const Error& error) const;
 
   Team::State& team_;
   Team::State::Turn turn_;

@@ -13,13 +13,17 @@ namespace landfall {
 class SlicedReduction {
  public:
   /// If slices would be smaller than `least_bytes`, only some members get one, spread over the team
-  /// and so over its nodes. `array` has the extents and strides of the values, if any.
+  /// and so over its nodes. `array` has the extents and strides of the values, if any. The `count`
+  /// values begin at element `first`.
   SlicedReduction(std::uint64_t count, std::size_t element_bytes, std::size_t least_bytes,
-                  int member, int members, const Layout& array = {})
-      : element_bytes_(element_bytes), array_(array), slices_(members) {
+                  int member, int members, const Layout& array = {}, std::uint64_t first = 0)
+      : element_bytes_(element_bytes), array_(array), slices_(members), starts_(members) {
     const std::uint64_t slice = std::max(divide_up(count, members), least_bytes / element_bytes);
-    for (std::uint64_t i = 0; i * slice < count; ++i)
-      slices_[i * members / divide_up(count, slice)] = std::min(slice, count - i * slice);
+    for (std::uint64_t i = 0; i * slice < count; ++i) {
+      const std::uint64_t owner = i * members / divide_up(count, slice);
+      slices_[owner] = std::min(slice, count - i * slice);
+      starts_[owner] = first + i * slice;
+    }
     rows_.assign(members, slices_[member]);
   }
 
@@ -38,11 +42,12 @@ class SlicedReduction {
   }
 
  private:
-  Layout slices() const { return {slices_, {}, array_.extents, array_.byte_strides}; }
+  Layout slices() const { return {slices_, starts_, array_.extents, array_.byte_strides}; }
 
   std::size_t element_bytes_;
   Layout array_;
   std::vector<std::uint64_t> slices_;  ///< The elements that each member combines.
+  std::vector<std::uint64_t> starts_;  ///< The first of those.
   std::vector<std::uint64_t> rows_;    ///< The elements of each row here.
 };
 

@@ -14,6 +14,7 @@
 #include <numeric>
 
 #include "harness.hpp"
+#include "limits.hpp"
 #include "rights.hpp"
 
 namespace landfall::test {
@@ -134,6 +135,10 @@ void expect_little_memory(const Job& job) {
   expect("scatter", scatter, block(receive, 0), from_root(own));
   const auto gather = [&] { world.gather(block(send, 0), receive, 1); };
   expect("gather", gather, job.rank() == 1 ? receive : Words(), from_each(0));
+  // The count is odd, so that the last of the call's parts is shorter.
+  const auto allreduce = [&] { world.allreduce(send.subspan(1), Reduction::max); };
+  expect("allreduce", allreduce, send,
+         [&](std::size_t i) { return std::pair(i == 0 ? job.rank() : job.size() - 1, i); });
 
   // Each block is every fourth row, on both sides. The kernel copies only the long ones.
   for (const std::int64_t row : {25, 1025}) {
@@ -166,8 +171,7 @@ TEST(OrdinaryMemory, MembersMayDifferInTheirMemory) {
                (job.rank() & 2) != 0 ? own_receive.subspan(0) : receive.words());
 }
 
-TEST(OrdinaryMemory, TwoMappingsOfOneFileAreInPlace) {
-  TestJob job;
+void expect_two_mappings_in_place(const Job& job) {
   for (const std::size_t block : {std::size_t{8}, kBlockWords}) {
     const std::size_t words = job.size() * block;
     const Pages first(job, 2 * block, MAP_SHARED);
@@ -179,6 +183,28 @@ TEST(OrdinaryMemory, TwoMappingsOfOneFileAreInPlace) {
       expect_steps(job, first.words().first(words), {second + shift, words});
     munmap(second, bytes);
   }
+}
+
+TEST(OrdinaryMemory, TwoMappingsOfOneFileAreInPlace) { expect_two_mappings_in_place(TestJob()); }
+
+/// A rank that could not ask about second mappings would copy `send`, and find no memory for that.
+void expect_steps_without_descriptors(const Job& job) {
+  const Pages first(job), second(job);
+  expect_steps(job, first.words(), second.words());
+  const auto limit = lower_limit(RLIMIT_NOFILE, 3);
+  for (const int sharing : {MAP_PRIVATE, MAP_SHARED}) {
+    const Pages send(job, 4 * kBlockWords, sharing), receive(job, 4 * kBlockWords, sharing);
+    expect_steps(job, send.words(), receive.words());
+  }
+}
+
+TEST(AskingLinux, NeedsNoFreeDescriptor) { expect_steps_without_descriptors(TestJob()); }
+
+TEST(AskingLinux, WorksWithoutQueriesOfTheMaps) {
+  TestJob job;
+  forbid_calls(SYS_ioctl, SYS_ioctl, SECCOMP_RET_ERRNO | ENOTTY);  // As before Linux 6.11.
+  expect_steps_without_descriptors(job);
+  expect_two_mappings_in_place(job);
 }
 
 TEST(OrdinaryMemory, TwoMappingsMayLieBetweenPrivatePages) {
