@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <utility>
 #include <vector>
 
 namespace landfall {
 
-/// A growing ring. Unlike std::deque it costs nothing while unused and never allocates once warm.
+/// A ring that grows, and gives back room that it has long not needed. Unlike std::deque it costs
+/// nothing while unused, and does not allocate under a steady load.
 template <class T>
 class Queue {
  public:
@@ -21,8 +23,8 @@ class Queue {
   T& back() { return (*this)[size_ - 1]; }
 
   void push(T item) {
-    if (size_ == items_.size()) grow();
-    (*this)[size_++] = std::move(item);
+    extend(1);
+    back() = std::move(item);
   }
 
   T pop() {
@@ -34,8 +36,10 @@ class Queue {
 
   /// Adds `count` items without touching their memory, so their values are left over from before.
   void extend(std::size_t count) {
+    if (size_ == 0 && ++refills_ == kRefillsPerReview) review();
     while (size_ + count > items_.size()) grow();
     size_ += count;
+    was_half_full_ |= 2 * size_ > mask_ + 1;
   }
   /// Removes the first `count` items, likewise.
   void drop(std::size_t count) {
@@ -44,8 +48,18 @@ class Queue {
   }
 
  private:
+  static constexpr std::size_t kLeastRoom = 4;
+  static constexpr std::uint32_t kRefillsPerReview = 128;
+
+  /// Without this, every queue of a long run would end up as large as its worst burst.
+  void review() {
+    refills_ = 0;
+    if (std::exchange(was_half_full_, false) || items_.size() <= kLeastRoom) return;
+    items_ = std::vector<T>();
+  }
+
   void grow() {
-    std::vector<T> larger(std::max<std::size_t>(4, 2 * items_.size()));
+    std::vector<T> larger(std::max(kLeastRoom, 2 * items_.size()));
     for (std::size_t i = 0; i < size_; ++i) larger[i] = std::move((*this)[i]);
     items_ = std::move(larger);
     mask_ = items_.size() - 1;
@@ -56,6 +70,9 @@ class Queue {
   std::size_t mask_ = 0;
   std::size_t first_ = 0;
   std::size_t size_ = 0;
+  // Since the last review.
+  std::uint32_t refills_ = 0;
+  bool was_half_full_ = false;
 };
 
 }  // namespace landfall
