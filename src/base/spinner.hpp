@@ -43,12 +43,13 @@ class Spinner {
 
   bool is_resting(Time now) const { return now < resting_until_; }
 
-  /// Yields and returns true, or returns false if it is time to sleep.
-  bool spin(Time now) {
-    yielded_ = now < until_;
+  /// Yields and returns true, or returns false if it is time to sleep. A thread that
+  /// `takes_turns` with others always yields, and expects its work to be late.
+  bool spin(Time now, bool takes_turns = false) {
+    yielded_ = now < until_ && !takes_turns;
     yielded_at_ = now;
-    if (yielded_) sched_yield();
-    return yielded_;
+    if (yielded_ || takes_turns) sched_yield();
+    return yielded_ || takes_turns;
   }
 
  private:

@@ -15,6 +15,7 @@ RankMover::RankMover(const StepParts& parts, Neighbourhood& neighbours, const Sc
       region_(region),
       patience_(parts.node.job.sweep(team_.nodes() - 1)) {
   parts.transport.open(region, 0, 1, *this);
+  finish_streaming();  // Of the blocks that came early.
 }
 
 bool RankMover::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
@@ -24,7 +25,11 @@ bool RankMover::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
     return false;
   if (!fits(landed_, bytes.size(), schedule_.socket_bytes())) return false;
   const bool is_bulk = parts_.is_bulk(schedule_.receive_bytes());
-  receive.write(block.offset + offset, bytes, is_bulk);
+  if (is_bulk && !receive.has_gaps()) {
+    stream_copy(receive.at(block).data() + offset, bytes);
+  } else {
+    receive.write(block.offset + offset, bytes, is_bulk);
+  }
   if (schedule_.is_shared() && receive.copy_bytes() != 0)
     copy_bytes(receive.copy_of(source).data() + offset, bytes, is_bulk);
   landed_ += bytes.size();

@@ -7,6 +7,8 @@ namespace landfall {
 
 /// Moves blocks on the rank's own socket. It writes only the rank's own memory, of any kind. It
 /// sends either its own blocks, or as a carrier those of all its neighbours for some targets.
+///
+/// It may write past the cache, so call finish_streaming() after each read of the socket.
 class RankMover final : public Mover, private Region {
  public:
   RankMover(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,

@@ -104,17 +104,12 @@ Bell* Neighbourhood::bell_of(int index) const {
   return index != team_->index() && bell.has_dozers() ? &bell : nullptr;
 }
 
-void Neighbourhood::wake_all() const {
-  for (int index = 0; index < size(); ++index) {
-    if (Bell* bell = bell_of(index)) node_.waker.wake_rank(*bell);
-  }
+void Neighbourhood::wake(int index) const {
+  if (Bell* bell = bell_of(index)) node_.waker.wake_rank(*bell);
 }
 
-void Neighbourhood::wake_those_that_reached(Stamp Slot::*stamp, const StepId& id) {
-  for (int index = 0; index < size(); ++index) {
-    Bell* bell = reached(index, stamp, id) != nullptr ? bell_of(index) : nullptr;
-    if (bell != nullptr) node_.waker.wake_rank(*bell);
-  }
+void Neighbourhood::wake_all() const {
+  for (int index = 0; index < size(); ++index) wake(index);
 }
 
 void Neighbourhood::wake_leader_if_all_reached(Stamp Slot::*stamp, const StepId& id) {

@@ -65,8 +65,8 @@ class Neighbourhood {
   bool all_reached(Stamp Slot::*stamp, const StepId& id);
 
   // Call these after storing a stamp.
+  void wake(int index) const;
   void wake_all() const;
-  void wake_those_that_reached(Stamp Slot::*stamp, const StepId& id);
   void wake_leader_if_all_reached(Stamp Slot::*stamp, const StepId& id);
 
  private:

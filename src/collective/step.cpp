@@ -37,9 +37,7 @@ void Step::start(Bytes values, std::uint64_t mark, Time now) {
   state_ = State::started;
 }
 
-bool Step::advance(Time now, bool may_stage) {
-  if (state_ == State::closing) return leave();
-  const State before = state_;
+bool Step::prepare(Time now, bool may_stage) {
   if (is_held_ && !is_held_(now)) hasten();
   bool worked = !is_held_ && state_ == State::started && parts_.is_flushed(mark_);
   if (lacks_pages() && may_stage) schedule_->lent_receive().fault_in(parts_.memory, faulted_in_);
@@ -48,6 +46,13 @@ bool Step::advance(Time now, bool may_stage) {
   worked |= state_ >= State::entered && learn_entry();
   if (!transfer_ && !has_stopped_ && may_open())
     transfer_.emplace(parts_, neighbours_, *schedule_, id(), region_);
+  return worked;
+}
+
+bool Step::advance(Time now, bool may_stage) {
+  if (state_ == State::closing) return leave();
+  const State before = state_;
+  bool worked = prepare(now, may_stage);
   if (state_ < State::entered) return worked;
 
   if (transfer_) worked |= transfer_->advance(all_entered_, now);
@@ -98,8 +103,16 @@ void Step::enter(Time now) {
     neighbours_.wake_all();
   } else {
     neighbours_.wake_leader_if_all_reached(&Slot::entered, id());
-    if (schedule_ != nullptr && schedule_->copies_last())
-      neighbours_.wake_those_that_reached(&Slot::landed, id());
+    if (schedule_ != nullptr && schedule_->copies_last()) wake_readers();
+  }
+}
+
+/// Wakes the neighbours that have only copies left to make, of which one is from this rank.
+void Step::wake_readers() {
+  for (int index = 0; index < neighbours_.size(); ++index) {
+    if (schedule_->send().block(neighbours_.team().neighbours()[index]).bytes != 0 &&
+        neighbours_.reached(index, &Slot::landed, id()) != nullptr)
+      neighbours_.wake(index);
   }
 }
 

@@ -39,6 +39,8 @@ class Step {
   bool hasten() { return static_cast<bool>(std::exchange(is_held_, nullptr)); }
   // Each returns whether it did anything.
   bool advance(Time now, bool may_stage = true);
+  /// Only the first part of that, which enters and opens the region.
+  bool prepare(Time now, bool may_stage);
   bool copy() { return transfer_ ? transfer_->copy() : pack(); }
   /// For a step that was never started. It may be closed once has_given_back().
   void withdraw() { stop(Closing::cancel); }
@@ -91,6 +93,7 @@ class Step {
   bool may_open() const;
   bool pack();
   void enter(Time now);
+  void wake_readers();
   bool learn_entry();
   bool may_vote() const;
   bool may_vote_early() const;

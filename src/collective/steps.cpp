@@ -57,6 +57,7 @@ Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
 
 void Steps::start(Step& step, Bytes values, std::uint64_t mark, Time now) {
   step.start(values, mark, now);
+  has_started_on_socket_ |= step.is_driven_by(Driver::ranks);
   Context& context = contexts_.at(step.vote().id.context);
   if (!context.is_parked) return;
   set_parked(context, false);
@@ -151,6 +152,13 @@ bool Steps::share_pass(const std::function<bool(Step&, bool may_copy)>& action) 
   return worked;
 }
 
+void Steps::prepare(Time now) {
+  if (!std::exchange(has_started_on_socket_, false)) return;
+  share_pass([&](Step& step, bool may_copy) {
+    return step.state() == Step::State::started && step.prepare(now, may_copy);
+  });
+}
+
 bool Steps::advance(Time now) {
   const bool worked =
       share_pass([&](Step& step, bool may_copy) { return step.advance(now, may_copy); });
@@ -189,9 +197,9 @@ bool Steps::needs_socket() const {
          });
 }
 
-bool Steps::has_lanes_at_work() const {
-  return std::ranges::any_of(active_, [](const Context* context) {
-    return context->undecided.front().is_driven_by(Driver::lanes);
+bool Steps::has_at_work(Driver driver) const {
+  return std::ranges::any_of(active_, [&](const Context* context) {
+    return context->undecided.front().is_driven_by(driver);
   });
 }
 

@@ -40,6 +40,9 @@ class Steps {
   Stake stake_of(int peer, Bytes message) const {
     return inboxes_.stake_of(message, parts_.node.job.places[peer].node, parts_.node.status);
   }
+  /// Call before the socket is read, and advance() after it. Blocks that wait there for a step that
+  /// has just started then land at once, and need not be kept aside.
+  void prepare(Time now);
   // Each returns whether it did anything. See Step.
   bool advance(Time now);
   bool copy();
@@ -61,7 +64,7 @@ class Steps {
     }
   }
   bool needs_socket() const;
-  bool has_lanes_at_work() const;
+  bool has_at_work(Driver driver) const;
   Time deadline() const;
 
   /// Whether an open step reads or writes any of these addresses.
@@ -112,6 +115,7 @@ class Steps {
   std::size_t parked_on_socket_ = 0;
   std::vector<WithBlocks> with_blocks_;  ///< In no order. Each step has its place.
   std::uint64_t decided_ = 0;
+  bool has_started_on_socket_ = false;  ///< Since the last prepare().
 };
 
 }  // namespace landfall

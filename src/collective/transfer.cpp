@@ -35,6 +35,11 @@ Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Sche
     }
   }
   if (schedule.driver() == Driver::lanes) {
+    // This rank carries nobody's blocks, so it need not wait for a neighbour that has none for it.
+    std::erase_if(unseen_, [&](int index) {
+      return index != team_.index() &&
+             schedule.receive().block(team_.neighbours()[index]).bytes == 0;
+    });
     mover_ = std::make_unique<LaneMover>(parts, team_, schedule, region);
   }
   if (team_.nodes() == 1 || (mover_ && !schedule.has_both_drivers())) return;

@@ -98,7 +98,8 @@ class Engine {
     config.engine_spins = has_room && !lanes_share_cores_;
     config.ranks_spin = config.engine_spins && config.machine_ranks <= cpus;
     // Under a quota, more ranks could spin at once than it pays for.
-    config.ranks_yield = config.engine_spins && !config.ranks_spin && cpus == config.cpus.count();
+    config.may_take_turns = has_room && config.machine_ranks > cpus && cpus == config.cpus.count();
+    config.ranks_yield = config.engine_spins && config.may_take_turns;
   }
 
   void add_thread(int thread, int socket) {

@@ -35,19 +35,22 @@ class EngineLoop {
     while (!logic.halted()) {
       const Time now = clock_now();
       if (lanes != nullptr) lanes->look(now);
-      if (pass(logic, now)) {
+      const bool worked = pass(logic, now);
+      bool takes_turns = false;
+      if constexpr (requires { logic.takes_turns(); }) takes_turns = logic.takes_turns();
+      if (worked) {
         bool spins = spins_;
         if constexpr (requires { logic.is_link_bound(); }) spins &= !logic.is_link_bound();
         if (spins) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
-        if (spins && !spinner_.is_resting(now)) home.go();
+        if (takes_turns || (spins && !spinner_.is_resting(now))) home.go();
         if constexpr (requires { logic.ranks_are_entering(); }) {
           if (spins && logic.ranks_are_entering()) sched_yield();
         }
         // Without spinning, the next pass may as well be the last look before a sleep.
-        const bool may_sleep = !spins && !socket_.may_have_more();
+        const bool may_sleep = !spins && !takes_turns && !socket_.may_have_more();
         if (may_sleep || dozing) status_.asleep.exchange(may_sleep ? 1 : 0);
         dozing = may_sleep;
-      } else if (!dozing && spinner_.spin(now)) {
+      } else if (!dozing && spinner_.spin(now, takes_turns)) {
         continue;
       } else if (!dozing) {
         // One more pass finds what was posted before anybody could see this flag.

@@ -40,6 +40,7 @@ class Lane {
 
   /// Whether ranks that share cores have just begun a step. The rest may be waiting for this core.
   bool ranks_are_entering() const { return now_ < entering_until_; }
+  bool takes_turns() const { return node_.status.turns.are_taken(now_); }
   /// Spinning then gains nothing, and takes cores from a network that runs in software. On a
   /// fabric it cannot be known, since a wait in the peer's ring looks like one for the link.
   bool is_link_bound() const { return fabric_ == nullptr && udp_.is_link_bound(); }

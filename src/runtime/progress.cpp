@@ -1,5 +1,7 @@
 #include "runtime/progress.hpp"
 
+#include "base/copy.hpp"
+
 namespace landfall {
 namespace {
 
@@ -62,6 +64,7 @@ bool Progress::begin(Time now) {
   if (!is_due && !steps_.is_active() && !orders_.has_backlog()) return false;
   reads_socket_ = is_due || steps_.needs_socket();
   endpoint_.begin(now);
+  steps_.prepare(now);
   return true;
 }
 
@@ -71,6 +74,7 @@ void Progress::receive(Bytes bytes, Duration waited) {
 }
 
 bool Progress::advance() {
+  finish_streaming();
   if (now_ >= next_tending_) tend();
   const bool worked = steps_.advance(now_);
   orders_.flush();

@@ -55,6 +55,7 @@ class Progress {
   bool needs_socket() const { return steps_.needs_socket() && !node_.has_halted(); }
   /// Whether the rank has lately had to resend, so that a lost vote is likely too.
   bool is_lossy() const { return endpoint_.is_lossy(); }
+  bool is_link_bound() const { return endpoint_.is_link_bound(); }
   Time deadline() const;
   /// For a rank in no step: the same, but without acknowledging votes and asking after its own.
   Time urgent_deadline() {

@@ -90,10 +90,21 @@ void RankDriver::poll() {
   if (now >= break_ends_) poll(now, 0);
 }
 
+void RankDriver::review_turns(Time now) {
+  if (!config_.may_take_turns) return;
+  const Steps& steps = progress_.steps();
+  // Where the link is the limit, yields would only take cores from a network that runs in software.
+  if (steps.has_at_work(Driver::ranks) && !progress_.is_link_bound()) {
+    node_.status.turns.extend(now, node_.job.crowding);
+  } else if (steps.has_at_work(Driver::lanes)) {
+    node_.status.turns.end(now);
+  }
+}
+
 /// For ranks that share cores, where a wake-up costs several times a yield. A look makes no pass,
 /// since that would take the core and its cache from those who have work.
 bool RankDriver::yield_until_news(std::uint32_t rings, bool polls, Time until) {
-  for (Time now = clock_now(); now < until && spinner.spin(now);) {
+  for (Time now = clock_now(); now < until && spinner.spin(now, takes_turns(now));) {
     now = clock_now();
     pollfd socket{socket_.fd(), POLLIN, 0};
     if (bell_.rings() == rings && (!polls || ::poll(&socket, 1, 0) <= 0)) continue;
@@ -108,7 +119,8 @@ void RankDriver::sleep(Lock& lock, Poller who, std::uint32_t rings, Time until) 
   const bool polls = progress_.needs_socket() && poller_.load() == Poller::nobody;
   if (polls) poller_.store(who);
   lock.unlock();
-  if (who != Poller::caller || !config_.ranks_yield || !yield_until_news(rings, polls, until)) {
+  const bool yields = who == Poller::caller && (config_.ranks_yield || takes_turns(clock_now()));
+  if (!yields || !yield_until_news(rings, polls, until)) {
     const Duration timeout = until - clock_now();
     polls ? attachment_.doorbells->poll(bell_, rings, socket_.fd(), timeout)
           : bell_.wait(rings, timeout);
@@ -123,8 +135,9 @@ RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
     : driver_(driver), lock_(lock), rings_(driver.bell_.rings()) {
   ++driver.waiters_;
   driver.set_timer(kNever);
-  if (!driver.config_.ranks_spin && !driver.config_.ranks_yield) return;
   const Time now = clock_now();
+  if (driver.takes_turns(now)) driver.attachment_.home.go();
+  if (!driver.config_.ranks_spin && !driver.config_.ranks_yield) return;
   began_at_ = now;
   spinner.expect_work(now);
   if (!spinner.is_resting(now)) driver.attachment_.home.go();
@@ -158,7 +171,8 @@ void RankDriver::Waiter::rest(Time now, Time until) {
   const Bell& bell = driver_.bell_;
   const bool spins = driver_.config_.ranks_spin;
   const std::uint32_t seen = std::exchange(rings_, bell.rings());
-  shares_core_ = driver_.progress_.steps().has_lanes_at_work();
+  shares_core_ = driver_.progress_.steps().has_at_work(Driver::lanes);
+  if (worked_) driver_.review_turns(now);
   if (worked_ || rings_ != seen) {
     if ((spins && shares_core_) || driver_.config_.ranks_yield) {
       spinner.expect_work(now);  // A long yield is then no sign of another program.

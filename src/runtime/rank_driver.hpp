@@ -77,6 +77,8 @@ class RankDriver {
 
   bool is_crowded();
   bool poll(Time now, int own_waiters);
+  bool takes_turns(Time now) const { return node_.status.turns.are_taken(now); }
+  void review_turns(Time now);
   bool yield_until_news(std::uint32_t rings, bool polls, Time until);
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
   Time work(Lock& lock, Time until);

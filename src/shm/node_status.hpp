@@ -11,6 +11,7 @@
 #include "shm/outflow.hpp"
 #include "shm/path_limits.hpp"
 #include "shm/rank_queues.hpp"
+#include "shm/turns.hpp"
 
 namespace landfall {
 
@@ -142,6 +143,7 @@ struct NodeStatus {
   std::atomic<bool> is_at_standstill;
   Leavers leavers;
   std::array<ThreadStatus, kMaxLanes + 1> threads;
+  Turns turns;
   Inflow inflow;
   alignas(kCacheLine) Outflow outflow;
   /// Under load, as the socket that has last taken data sees it. Votes wait in the same queues.

@@ -47,6 +47,7 @@ struct EngineConfig {
   bool ranks_spin;
   bool survives_calls_by_pid;  ///< Under the seccomp filters of the rank that started it.
   bool ranks_yield;            ///< They share cores, and only watch their bells while they spin.
+  bool may_take_turns;         ///< See Turns.
 };
 
 /// The memory that a node's processes share: the configuration, the status, queues for each

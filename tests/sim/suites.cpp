@@ -823,7 +823,7 @@ void run_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-/// The same with blocks on both sides of the size from which ranks move them.
+/// The same with blocks that ranks move, in several trains each.
 void run_large_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
   run_pencils(seed, dice, [&](Scenario scenario) {
     scenario.forced_driver = Driver::automatic;
@@ -831,6 +831,14 @@ void run_large_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
     scenario.call_bytes = std::uint64_t{128 << 10} * scenario.ranks() * scenario.nodes;
     scenario.mtu = std::max(scenario.mtu, 9000);
     scenario.rounds = 3;
+    return play(scenario);
+  });
+}
+
+/// The same with blocks on both sides of the size from which ranks move them.
+void run_mixed_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_large_pencils(seed, dice, [&](Scenario scenario) {
+    scenario.call_bytes /= 8;
     return play(scenario);
   });
 }
@@ -1123,6 +1131,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"sliced_sums", 20'000, run_sliced_sums},
     {"pencils", 20'000, run_pencils},
     {"large_pencils", 2000, run_large_pencils},
+    {"mixed_pencils", 4000, run_mixed_pencils},
     {"tellers", 7000, run_tellers, kLateOrWrong, 3},
     {"failing_cards", 20'000, run_failing_cards},
     {"cards_and_faults", 20'000, run_cards_and_faults},
