@@ -28,10 +28,10 @@ void Credit::on_receive(Account& account, std::uint64_t cost) {
 
 void Credit::review(Account& account) {
   if (!account.is_sender) return;
-  const std::uint64_t all = limit_ / 2;
+  const std::uint64_t all = is_of_rank_ ? limit_ - std::min(limit_ / 2, kAmpleFlight) : limit_ / 2;
   std::uint64_t share = std::min(all / senders_, kMostStanding);
-  // Less than a train is only good for small puts, and the pool makes better use of it.
-  if (share < kTrainCost) share /= 4;
+  // Less is only good for small puts, and the pool makes better use of it.
+  if (share < (is_of_rank_ ? kBlockCost : kTrainCost)) share /= 4;
   if (share == account.standing) return;
   const std::uint64_t was_lent = account.lent();
   standing_ -= account.standing;

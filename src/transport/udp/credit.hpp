@@ -28,9 +28,14 @@ class Credit {
   };
 
   /// Both ends know `first_standing`, which every peer has until it is told more.
-  /// However small the limit, it lends `least_pool`.
-  Credit(std::uint64_t limit, std::uint64_t first_standing, std::uint64_t least_pool = kTrainCost)
-      : limit_(limit), first_standing_(first_standing), least_pool_(least_pool) {}
+  /// However small the limit, it lends `least_pool`. A socket that `is_of_rank` has more standing
+  /// credit, since each peer has a few blocks for it in a step, and no data to carry a grant.
+  Credit(std::uint64_t limit, std::uint64_t first_standing, std::uint64_t least_pool = kTrainCost,
+         bool is_of_rank = false)
+      : limit_(limit),
+        first_standing_(first_standing),
+        least_pool_(least_pool),
+        is_of_rank_(is_of_rank) {}
 
   Account account_for(int peer) const { return {peer, first_standing_, first_standing_}; }
   void set_limit(std::uint64_t bytes) { limit_ = bytes; }
@@ -74,6 +79,7 @@ class Credit {
   std::uint64_t limit_;
   std::uint64_t first_standing_;
   std::uint64_t least_pool_;
+  bool is_of_rank_;
   std::uint64_t standing_ = 0;  ///< Of all senders.
   std::uint64_t senders_ = 0;
   std::uint64_t lent_ = 0;

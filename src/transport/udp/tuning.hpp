@@ -47,9 +47,10 @@ inline constexpr Duration kSeekPeriod = std::chrono::milliseconds(50);
 // Credit.
 /// What a put costs beyond its bytes: a socket charges this much for even the smallest datagram.
 inline constexpr std::uint64_t kCostPerPut = 768;
-/// A train of seven 8 KiB blocks.
-inline constexpr std::uint64_t kTrainCost = 7 * (8192 + kCostPerPut);
-/// Standing credit takes at most half of a socket's limit, and this much for one peer.
+/// A block of 8 KiB, and a train of them.
+inline constexpr std::uint64_t kBlockCost = 8192 + kCostPerPut;
+inline constexpr std::uint64_t kTrainCost = 7 * kBlockCost;
+/// Standing credit takes at most half of a lane's limit, and this much for one peer.
 inline constexpr std::uint64_t kMostStanding = 16 * kTrainCost;
 /// Each grant may cost a datagram.
 inline constexpr std::uint64_t kMostTrainsPerGrant = 4;

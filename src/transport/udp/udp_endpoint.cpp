@@ -19,13 +19,16 @@ std::uint64_t sockets_of(const JobMap& job, int thread) {
 Credit credit_of(const JobMap& job, int thread) {
   const std::uint64_t share = Inflow::kFirstLimit / sockets_of(job, thread);
   const std::uint64_t limit = std::min(job.socket_bytes, share);
-  return {limit, limit / 4 / peers_of(job, thread), std::min(share, kTrainCost)};
+  return {limit, limit / 4 / peers_of(job, thread), std::min(share, kTrainCost),
+          thread == kRankSocket};
 }
 
 CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, Duration queueing) {
-  // Ranks share one lane's, since they have many more connections, whose replies add up.
-  if (thread == kRankSocket) return {first, kAmpleFlight / sockets_of(job, thread), queueing};
-  return {first, kAmpleFlight, queueing, kNodeFlight / job.lanes};
+  // Ranks share one lane's, since they have many more connections, whose replies add up. Those
+  // that share a core run one at a time, and each must get out a whole turn's worth.
+  const std::uint64_t sockets = sockets_of(job, thread);
+  const std::uint64_t sharers = thread == kRankSocket ? divide_up(sockets, job.crowding) : 1;
+  return {first, kAmpleFlight / sharers, queueing, kNodeFlight / sockets};
 }
 
 }  // namespace
