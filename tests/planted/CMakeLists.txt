@@ -57,7 +57,7 @@ plant(only_the_last_commit_is_kept CAUGHT_AS P6 SUITES late_decisions EDITS
 plant(tellers_log_is_not_read CAUGHT_AS P6 SUITES pencils EDITS
       vote/vote_log.cpp "read_log(queues.tellers_log," "read_log(queues.vote_log,")
 
-plant(large_blocks_have_no_mover CAUGHT_AS "P[15]" SUITES mixed_pencils EDITS
+plant(large_blocks_have_no_mover CAUGHT_AS "P[15]" SUITES large_pencils EDITS
       collective/transfer.cpp "!schedule.has_both_drivers()" "true")
 
 plant(vote_after_the_halt CAUGHT_AS "P[1456]" SUITES faults EDITS

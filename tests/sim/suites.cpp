@@ -824,7 +824,7 @@ void run_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
 }
 
 /// The same with blocks that ranks move, in several trains each.
-void run_large_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
+void run_huge_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
   run_pencils(seed, dice, [&](Scenario scenario) {
     scenario.forced_driver = Driver::automatic;
     scenario.forced_crowding = 2;
@@ -836,8 +836,8 @@ void run_large_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
 }
 
 /// The same with blocks on both sides of the size from which ranks move them.
-void run_mixed_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
-  run_large_pencils(seed, dice, [&](Scenario scenario) {
+void run_large_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_huge_pencils(seed, dice, [&](Scenario scenario) {
     scenario.call_bytes /= 8;
     return play(scenario);
   });
@@ -1130,8 +1130,8 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"lent_pages", 20'000, run_lent_pages},
     {"sliced_sums", 20'000, run_sliced_sums},
     {"pencils", 20'000, run_pencils},
-    {"large_pencils", 2000, run_large_pencils},
-    {"mixed_pencils", 4000, run_mixed_pencils},
+    {"huge_pencils", 2000, run_huge_pencils},
+    {"large_pencils", 4000, run_large_pencils},
     {"tellers", 7000, run_tellers, kLateOrWrong, 3},
     {"failing_cards", 20'000, run_failing_cards},
     {"cards_and_faults", 20'000, run_cards_and_faults},
