@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/hash.hpp"
 
@@ -75,7 +74,6 @@ bool Scribe::write_part(const Snapshot& snapshot, int part,
         if (!is_wanted()) return false;
         checksum = checksum_of(slice, checksum);
         at += slice.size();
-        std::this_thread::yield();  // A rank may be waiting for this core.
       }
       if (checksum == source.checksum) continue;
       throw DiskError(ENOMEM, fmt::format("the copy of rank {} has changed in memory, which may be "
