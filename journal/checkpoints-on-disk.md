@@ -49,6 +49,22 @@ The guess that no copy would be cheapest was wrong: mapping small pages costs as
 The last three changes were not timed apart. The aim was 80% and 5%, and the second is missed. Here 16 nodes share all the cores and a disk of 3 GB/s, so a drain lasts only 3 to 10 steps, and its
 0.7 s of processor time fall into those. Pacing would spread the same loss over more steps and leave the checkpoint unsafe for longer, so there is none.
 
+A second try looked for the rest, on 16 cores beside other work. No change was kept:
+
+| Writer | Median step, 16×16 | Rate there | Median step, 4×4 with 64 MiB a rank |
+|---|---|---|---|
+| As it is | 6% slower in two runs | 74 and 140% | 36 to 117% slower, in five |
+| Without its copy and checksum, as a control | 6 and 8% | 119 and 170% | No slower, in one |
+| Yielding after every 256 KiB (`ff14dfb9`) | 5 to 12%, in three | 127 to 149% | 23 and 26%; a third run was disturbed |
+| `SCHED_BATCH` | 13%, in one | 142% | 47 and 99% |
+| `SCHED_IDLE` | | | 38%, in one |
+
+Two further runs of the unchanged writer at 16×16 slowed steps by 3% at most, but reached only 19 and 32% of the rate. Their cause was not traced.
+
+At 16×16 the control is no better, so the loss is not in the writer's copy, and a cheaper one cannot reach the aim. With a core for each rank and steps of 0.24 ms, it is: the writer holds a core that a rank wants.
+Yielding mends most of that, but beside processes that never wait, one drain took 11 s instead of 0.45 s. A model that computes would get its checkpoints to disk that much later.
+A short sleep and a shorter time slice were tried only while the machine was too busy to tell.
+
 ## What the simulator found
 
 | Bug | Fix |
