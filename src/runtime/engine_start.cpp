@@ -114,6 +114,19 @@ std::uint64_t staging_bytes(int cores, int ranks) {
   return ranks <= cores ? kStagingBuffers * kStagingBytes : cores * core_cache_bytes() / ranks;
 }
 
+/// Until the links are measured. Otherwise a slow card would get half of the first step.
+void presume_reported_speeds(const EngineConfig& config, NodeStatus& status) {
+  for (int peer = 0; peer < config.job.nodes && config.job.rails > 1; ++peer) {
+    std::vector<float> speeds(config.job.rails);
+    for (int rail = 0; rail < config.job.rails; ++rail)
+      speeds[rail] = static_cast<float>(
+          std::min(config.ends[config.node][rail].megabits, config.ends[peer][rail].megabits));
+    const auto [slowest, fastest] = std::ranges::minmax(speeds);
+    for (int rail = 0; rail < config.job.rails && slowest > 0; ++rail)
+      status.links[peer].rails[rail].set_share(speeds[rail] / fastest);
+  }
+}
+
 Duration silence_of(const std::vector<Announcement>& nodes) {
   return std::ranges::max(nodes, {}, &Announcement::silence).silence;
 }
@@ -173,6 +186,7 @@ void EngineStart::spawn(const std::vector<Announcement>& nodes,
   const Fd segment = Segment::create(topology_.local_ranks, cards);
   const Segment mapped(segment);
   configure(mapped.config(), nodes);
+  presume_reported_speeds(mapped.config(), mapped.status());
   std::ranges::copy(rank_ports, mapped.config().rank_ports.begin());
   std::vector<int> fds = {segment.get(), listener_.get()};
   for (const Fd& each : sockets_) fds.push_back(each.get());

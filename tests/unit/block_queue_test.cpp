@@ -29,7 +29,7 @@ RC_GTEST_PROP(BlockQueue, SendsEachByteOnceAndIsEagerOnlyForClosedTargets, (std:
     if (random.chance(0.1)) queue.on_open(open.set(random.next() % kTargets));
     RC_ASSERT(queue.cost() == cost);
     const Piece piece = take_front(queue);
-    const auto [region, offset, source, target] = piece.address;
+    const auto [region, offset, source, target, held] = piece.address;
     RC_ASSERT(region == 9U && target == source % kTargets && offset == landed[source].size());
     RC_ASSERT(piece.data.size() <= kPayload);
     RC_ASSERT(((piece.flags & kEager) == 0) == open[target]);

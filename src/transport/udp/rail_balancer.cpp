@@ -104,7 +104,7 @@ void RailBalancer::on_report(const SpeedReport& report, Time now) {
   if (fastest == 0) return;
   for (int rail = 0; rail < rails_; ++rail) {
     if (!report.is_fresh(rail)) continue;
-    const float speed = report.speeds[rail] / fastest;
+    const float speed = report.is_idle(rail) ? 1 : report.speeds[rail] / fastest;
     const float due = speed < kAlike ? std::max(speed - kCaution, 0.0F) : speed;
     const float share = std::max(all[rail], link(rail).share());
     if (share < Link::kLeastShare) {

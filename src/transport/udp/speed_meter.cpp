@@ -5,9 +5,10 @@
 namespace landfall {
 namespace {
 
-/// A stamp is that of its pass, which takes about this long. So that is added to each delay, and
-/// links that differ by less count as alike.
+/// Kernels and cards delay a train by about this much at will. So it is added to each delay,
 constexpr Duration kDelayNoise = std::chrono::microseconds(100);
+/// and only a train that takes this long has stood in a queue.
+constexpr Duration kShortestQueue = 2 * kDelayNoise;
 /// A report follows once a link has been busy for so long,
 constexpr Duration kBusyPerReport = std::chrono::milliseconds(10);
 /// or after this time.
@@ -35,9 +36,9 @@ Duration add_busy_time(LinkEvidence::Inward& link, Time from, Time until) {
 
 void SpeedMeter::on_arrival(int node, const Header& header, Time arrived) {
   const int rail = header.feedback.route().rail;
-  if (header.sender != batch_.peer || rail != batch_.rail || header.stamp != batch_.stamp)
-    count_batch();
-  if (batch_.bytes == 0) batch_ = {node, header.sender, rail, header.stamp, arrived};
+  const std::uint32_t stamp = header.stamp + header.address.held;
+  if (header.sender != batch_.peer || rail != batch_.rail || stamp != batch_.stamp) count_batch();
+  if (batch_.bytes == 0) batch_ = {node, header.sender, rail, stamp, arrived};
   batch_.last_arrived = arrived;
   batch_.bytes += sizeof header + header.length;
   batch_.ends_trial |= header.kind == Kind::probe && (header.flags & kEndsPut) != 0;
@@ -53,6 +54,7 @@ void SpeedMeter::count_batch() {
   const Duration busy = add_busy_time(link, sent, now + kDelayNoise);
   link.bytes.add(static_cast<float>(std::exchange(batch_.bytes, 0)));
   link.busy.add(static_cast<float>(busy.count()));
+  if (now - sent > kShortestQueue) link.queued.add(static_cast<float>(busy.count()));
   link.unreported.add(busy + Duration(1));
   if (link.unreported.get() < kBusyPerReport && !batch_.ends_trial &&
       now - evidence.reported_at.get() < kLongestReportGap)
@@ -64,9 +66,10 @@ void SpeedMeter::count_batch() {
     LinkEvidence::Inward& each = evidence.inward[rail];
     report.speeds[rail] = each.bytes.get() / (each.busy.get() + 1);
     if (each.unreported.get() != Duration{}) report.fresh_rails |= 1U << rail;
+    if (2 * each.queued.get() < each.busy.get()) report.idle_rails |= 1U << rail;
     each.unreported.set({});
-    each.bytes.set(each.bytes.get() * kKept);
-    each.busy.set(each.busy.get() * kKept);
+    for (Relaxed<float>* sum : {&each.bytes, &each.busy, &each.queued})
+      sum->set(sum->get() * kKept);
   }
   due_.push_back({batch_.peer, report});
 }

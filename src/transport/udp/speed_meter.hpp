@@ -8,10 +8,13 @@ namespace landfall {
 struct SpeedReport {
   std::array<float, kMaxRails> speeds = {};  ///< In bytes a nanosecond.
   // A bit for each rail.
-  std::uint32_t fresh_rails = 0;  ///< It has carried something since the last report.
+  std::uint16_t fresh_rails = 0;  ///< It has carried something since the last report.
+  std::uint16_t idle_rails =
+      0;  ///< It has no queue to speak of, so its speed is only a lower bound.
   std::uint32_t tried_rails = 0;  ///< The last padding of a trial has just come by it.
 
   bool is_fresh(int rail) const { return (fresh_rails >> rail & 1) != 0; }
+  bool is_idle(int rail) const { return (idle_rails >> rail & 1) != 0; }
   bool ends_trial(int rail) const { return (tried_rails >> rail & 1) != 0; }
 };
 

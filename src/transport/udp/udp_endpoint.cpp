@@ -126,11 +126,10 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   if (header.kind > Kind::probe) return socket_.counts.rejected.add();
   egress_.meter().on_receive(egress_.node_of(header.sender), header.feedback.route().rail,
                              sizeof header + datagram.payload.size());
-  const bool only_pads = header.kind == Kind::probe && (header.flags & kOnlyPads) != 0;
   if (node_.job.rails > 1 && !egress_.is_on_fabric() &&
-      (only_pads || (header.kind <= Kind::reply && header.length > kSmallPayload)))
+      (only_pads(header) || (header.kind <= Kind::reply && header.length > kSmallPayload)))
     speed_meter_.on_arrival(egress_.node_of(header.sender), header, socket_.now - waited);
-  if (only_pads) return;
+  if (only_pads(header)) return;
   has_received_ = true;
   has_worked_ |= header.kind < Kind::ack;
   if (header.kind <= Kind::reply) {

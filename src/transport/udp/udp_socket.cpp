@@ -69,6 +69,15 @@ std::size_t write_control(char* at, int level, int type, const Value& value) {
   return CMSG_SPACE(sizeof value);
 }
 
+/// A stamp is that of its pass. The time that the pass has taken since must not count for the card.
+Outgoing timed(Outgoing datagram, std::uint32_t now) {
+  Header& header = datagram.header;
+  if (!datagram.is_sealed && (header.kind <= Kind::reply || only_pads(header)))
+    header.address.held =
+        static_cast<std::uint16_t>(std::min<std::uint32_t>(now - header.stamp, UINT16_MAX));
+  return datagram;
+}
+
 /// Names the source address, and the card unless that is 0.
 std::size_t write_source(char* at, const IpAddress& source, int card) {
   if (!source.is_v6())
@@ -149,8 +158,11 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
       thread_ == kRankSocket ? config_.rank_ports[peer] : config_.addresses[node].ports[thread_];
   Train train{datagrams,     parts_.size(), node, segment, link(node, rail).take_confirmation(),
               {end.ip, port}};
+  const bool is_timed = config_.job.rails > 1;
+  const std::uint32_t now = is_timed ? stamp_of(clock_now()) : 0;
   for (const Outgoing& datagram : datagrams) {
-    parts_.push_back(part_of(bytes_of(headers_.emplace_back(datagram.sealed_header()))));
+    headers_.push_back(is_timed ? timed(datagram, now).sealed_header() : datagram.sealed_header());
+    parts_.push_back(part_of(bytes_of(headers_.back())));
     if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
     const std::size_t padding = &datagram == &datagrams.back() ? 0 : segment - datagram.size();
     if (padding != 0) parts_.push_back(part_of(Bytes(kPadding).first(padding)));

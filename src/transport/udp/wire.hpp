@@ -53,7 +53,9 @@ struct Address {
   std::uint64_t region = 0;  ///< A RegionId, or 0 for the heap.
   std::uint64_t offset = 0;  ///< In the block, the heap or the reply.
   std::uint32_t source = 0;  ///< A block's team rank, or an AccessId.
-  std::uint32_t target = 0;  ///< Among the ranks that the receiver serves.
+  std::uint16_t target = 0;  ///< Among the ranks that the receiver serves.
+  /// With several rails: the microseconds from its stamp until the kernel got it.
+  std::uint16_t held = 0;
 };
 
 /// A time of up to two seconds, in two bytes.
@@ -143,6 +145,10 @@ struct Header {
   Feedback feedback = {};
 };
 static_assert(sizeof(Header) == 96 && std::has_unique_object_representations_v<Header>);
+
+inline bool only_pads(const Header& header) {
+  return header.kind == Kind::probe && (header.flags & kOnlyPads) != 0;
+}
 
 struct Fragment {
   std::uint32_t payload_crc;
