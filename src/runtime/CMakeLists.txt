@@ -3,7 +3,7 @@ add_library(landfall_progress STATIC progress.cpp)
 target_link_libraries(landfall_progress PUBLIC landfall_collective landfall_failure landfall_rma)
 
 add_library(landfall_runtime STATIC attachment.cpp topology.cpp progress_thread.cpp engine_start.cpp memory.cpp
-                                    rank_driver.cpp session.cpp timeline.cpp timeline_file.cpp)
+                                    rank_driver.cpp refusals.cpp session.cpp timeline.cpp timeline_file.cpp)
 target_sources(landfall_runtime PRIVATE arena.cpp backing.cpp census.cpp copy_thread.cpp heap_size.cpp)
 target_sources(landfall_runtime PRIVATE huge_pages.cpp page_map.cpp)
 target_sources(landfall_runtime PRIVATE network_probe.cpp networks.cpp rail_choice.cpp)

@@ -8,6 +8,7 @@
 #include "base/verdict_words.hpp"
 #include "base/waiting.hpp"
 #include "collective/mismatch.hpp"
+#include "runtime/refusals.hpp"
 #include "runtime/thread_stacks.hpp"
 
 namespace landfall {
@@ -200,7 +201,8 @@ Error Session::blame(const Cause& cause, std::uint64_t step) const {
     rank = leaver;
     node = job().places[leaver].node;
   }
-  return {cause.code, cause.message.data(), step, rank, node};
+  return {cause.code, cause.message.data() + explain_refusals(cause, *attachment_.segment), step,
+          rank, node};
 }
 
 void Session::check_not_failed(const char* operation, std::uint64_t step) {
@@ -210,9 +212,11 @@ void Session::check_not_failed(const char* operation, std::uint64_t step) {
   report(step);
   const std::string where = step == 0 ? "" : fmt::format("{} step {} failed: ", operation, step);
   const bool is_agreed = progress_thread_.is_agreed() && !has_ignored_verdict_;
-  throw Error(cause->code,
-              fmt::format("{}{}{}", where, cause->message.data(), is_agreed ? kAgreed : kNotAgreed),
-              step, cause->rank, cause->node);
+  throw Error(
+      cause->code,
+      fmt::format("{}{}{}{}", where, cause->message.data(),
+                  explain_refusals(*cause, *attachment_.segment), is_agreed ? kAgreed : kNotAgreed),
+      step, cause->rank, cause->node);
 }
 
 void Session::Call::fail() const {

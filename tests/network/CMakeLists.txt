@@ -31,6 +31,8 @@ add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher
                   ChokedPorts LABELS no-sanitizer)
 add_network_tests(FILE test_choice.py CLASSES Unasked Asked Ipv6 DeadRendezvousCard)
 add_network_tests(FILE test_choice.py CLASSES Doctor LABELS no-sanitizer)
+add_network_tests(FILE test_rails.py CLASSES Rails RailsOfRanks OneCard)
+set_property(TEST network.Rails network.RailsOfRanks network.OneCard PROPERTY PROCESSORS 3)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST network.PathMtu network.Trains network.SharedLink network.Crowd network.TimeSlices
              PROPERTY PROCESSORS 2)

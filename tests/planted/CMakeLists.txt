@@ -201,3 +201,9 @@ plant(rows_begin_too_early CAUGHT_AS "P[15]" SUITES lent_pages EDITS
 
 plant(neighbours_get_no_copy CAUGHT_AS "P[15]" SUITES lent_pages EDITS
       collective/schedule.cpp "if (packs_late()) return" "if (packs_late() || pages.bytes() != 0) return")
+
+plant(heartbeats_on_one_card CAUGHT_AS P7 SUITES failing_cards EDITS
+      transport/udp/egress.cpp "rail < all.rails()" "rail < 1")
+
+plant(resend_on_the_same_card CAUGHT_AS "P[47]" SUITES failing_cards EDITS
+      transport/udp/routes.cpp "step < rails()" "false")

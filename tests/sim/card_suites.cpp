@@ -113,8 +113,9 @@ void run_card_speeds(std::uint64_t seed, Dice& dice, const Player& play) {
   const Duration alone = time_of_step(scenario, play);
   // The speed of the second card in thousandths of the first's, and what a step may take in
   // percent.
+  // Two timings of one card alone differ by up to 8%.
   constexpr auto kCases =
-      std::to_array<std::pair<int, int>>({{1000, 60}, {500, 80}, {100, 102}, {10, 102}, {1, 102}});
+      std::to_array<std::pair<int, int>>({{1000, 60}, {500, 80}, {100, 110}, {10, 110}, {1, 110}});
   const auto [speed, most] = kCases[seed % kCases.size()];
   scenario.rails = 2;
   scenario.card_rates[dice.below(2)] = kCardRate * speed / 1000;
@@ -125,6 +126,22 @@ void run_card_speeds(std::uint64_t seed, Dice& dice, const Player& play) {
   throw Violation(
       "a step takes {} us on one card, and {} us with another of {} times its speed: {}",
       alone / 1us, together / 1us, speed / 1000.0, describe(scenario));
+}
+
+void run_bonds(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_bulk(dice, 2, 2, 1 << 20);
+  scenario.lanes = 2;
+  scenario.longest_think = 100us;
+  scenario.weather.delay = 20us;
+  scenario.forced_crowding = 1;
+  scenario.has_many_paths = true;
+  scenario.card_rates.fill(kCardRate);
+  const Duration whole = time_of_step(scenario, play);
+  scenario.is_bonded = true;
+  if (const Duration bonded = time_of_step(scenario, play); 2 * bonded > 3 * whole) {
+    throw Violation("a step takes {} us on one link, and {} us on two of half its speed: {}",
+                    whole / 1us, bonded / 1us, describe(scenario));
+  }
 }
 
 void run_returning_card(std::uint64_t /*seed*/, Dice& dice, const Player& play) {

@@ -15,6 +15,8 @@ void run_cards_and_faults(std::uint64_t seed, Dice& dice, const Player& play);
 void run_dead_paths(std::uint64_t seed, Dice& dice, const Player& play);
 /// Cards add their speeds, and a slow one costs nothing.
 void run_card_speeds(std::uint64_t seed, Dice& dice, const Player& play);
+/// The flows of two nodes use both links of a bond, whatever their ports hash to.
+void run_bonds(std::uint64_t seed, Dice& dice, const Player& play);
 /// A dead card costs one slow step, and carries its share again when it returns.
 void run_returning_card(std::uint64_t seed, Dice& dice, const Player& play);
 

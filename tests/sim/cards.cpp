@@ -31,7 +31,9 @@ std::optional<Time> Cards::pass(int from, int to, int thread, const Outgoing& da
   if (datagram.header.kind == Kind::put) untroubled_bytes_[rail] += bytes;
 
   std::uint64_t rate_out = scenario.card_rates[rail];
-  std::uint64_t rate_in = rate_out;
+  std::uint64_t rate_in = scenario.is_bonded ? rate_out / 2 : rate_out;
+  const std::uint64_t sockets =
+      hash_of(scenario.script_seed, datagram.header.sender, datagram.peer, thread);
   for (std::size_t i = 0; i < began_.size(); ++i) {
     const CardTrouble& trouble = scenario.card_troubles[i];
     if (!is_active(i)) continue;
@@ -40,20 +42,19 @@ std::optional<Time> Cards::pass(int from, int to, int thread, const Outgoing& da
     const bool hits_in = trouble.hits_in && trouble.node == to;
     if (trouble.rail != rail || (!hits_out && !hits_in)) continue;
     // Which of its flows take a path is up to each pair of sockets, but not how many.
-    const std::uint64_t path =
-        hash_of(scenario.script_seed, datagram.header.sender, datagram.peer, thread) + flow;
-    if (path % trouble.paths != 0) continue;
+    if ((sockets + flow) % trouble.paths != 0) continue;
     if (std::cmp_greater(bytes, trouble.mtu) || stage_.dice.chance(trouble.loss))
       return std::nullopt;
     if (trouble.rate != 0) (hits_out ? rate_out : rate_in) = trouble.rate;
   }
-  for (const auto& [busy_until, rate] :
-       {std::pair(&cards_[from][rail].out, rate_out), std::pair(&cards_[to][rail].in, rate_in)}) {
+  Time& out = cards_[from][rail].out;
+  Time& in = cards_[to][rail].in[scenario.is_bonded ? hash_of(sockets, flow) % 2 : 0];
+  for (const auto& [busy_until, rate] : {std::pair(&out, rate_out), std::pair(&in, rate_in)}) {
     if (*busy_until > time + kLongestQueue) return std::nullopt;
     if (rate != 0)
       *busy_until = std::max(*busy_until, time) + Duration(bytes * 8'000'000'000 / rate);
   }
-  return std::max({time, cards_[from][rail].out, cards_[to][rail].in});
+  return std::max({time, out, in});
 }
 
 }  // namespace landfall::sim

@@ -20,7 +20,7 @@ class Cards {
   /// Until when each direction is busy.
   struct Card {
     Time out;
-    Time in;
+    std::array<Time, 2> in;  ///< Only a bond has the second.
   };
 
   bool is_active(std::size_t trouble);

@@ -172,6 +172,7 @@ struct Scenario {
 
   int rails = 1;
   bool has_many_paths = false;
+  bool is_bonded = false;  ///< Two links lead into each card, and a hash of the flow picks one.
   bool is_ipv6 = false;
   std::array<std::uint64_t, kMaxRails> card_rates = {};  ///< Bits a second, each way. 0: no limit.
   std::vector<CardTrouble> card_troubles;

@@ -11,6 +11,8 @@ target_sources(unit_tests PRIVATE block_queue_test.cpp credit_test.cpp endpoint_
 target_sources(unit_tests PRIVATE exposed_memory_test.cpp loans_test.cpp process_memory_test.cpp)
 target_sources(unit_tests PRIVATE engine_loop_test.cpp)
 target_sources(unit_tests PRIVATE huge_pages_test.cpp)
+target_sources(unit_tests PRIVATE refused_trains_test.cpp)
+target_link_options(unit_tests PRIVATE LINKER:--wrap=sendmmsg,--wrap=setsockopt)
 target_link_libraries(unit_tests PRIVATE landfall_lane landfall_runtime GTest::gmock_main rapidcheck)
 target_sources(unit_tests PRIVATE networks_test.cpp)
 gtest_discover_tests(unit_tests TEST_PREFIX unit. DISCOVERY_MODE PRE_TEST

@@ -1,0 +1,76 @@
+"""Real jobs whose cards and paths fail apart."""
+
+from harness import wait_for
+from lab import main
+from test_choice import BLOCK, Switches
+
+
+class Rails(Switches):
+    """With a lane's blocks. A silence of 3 s would end the job."""
+
+    DRIVER = "lanes"
+
+    def setUp(self):
+        super().setUp()
+        self.add_network(1)
+        for host in self.hosts:
+            host.inside += ["env", f"LANDFALL_DRIVER={self.DRIVER}"]
+        self.start_job(self.hosts, self.FIRST, "--interface e0,e1", BLOCK)
+        self.await_rounds()
+
+    def await_blocks_on(self, card):
+        """A round sends four blocks from each host, and heartbeats and padding are much less."""
+        def carries():
+            before = [self.hosts[1].sent(each)[0] for each in (card, "e0", "e1")]
+            self.await_rounds(10)
+            own, *both = (self.hosts[1].sent(each)[0] - then
+                          for each, then in zip((card, "e0", "e1"), before))
+            return 4 * own > sum(both)
+        wait_for(carries, f"blocks on {card}")
+
+    def test_each_card_may_die_and_is_used_again(self):
+        self.switch.run("ip link set p11 nomaster")
+        self.await_rounds(20)
+        self.switch.run("ip link set p11 master hub1")
+        self.await_blocks_on("e1")
+        self.hosts[1].drop("output", "oifname e0")
+        self.await_rounds(20)
+        self.hosts[1].run("nft flush ruleset")
+        self.await_blocks_on("e0")
+        self.hosts[2].run("ip link set e1 down")
+        self.await_rounds(20)
+        self.stop_job()
+
+
+class RailsOfRanks(Rails):
+    DRIVER = "ranks"
+    ADDRESS, PREFIX = "fd0{}::{}", "/64 nodad"
+    FIRST = "[fd00::1]"
+
+
+class OneCard(Switches):
+    def test_a_dead_path_is_left_for_another_source_port(self):
+        self.start_job(self.hosts, self.FIRST, "--port 9000", BLOCK)
+        self.await_rounds()
+        for host in self.hosts:
+            host.drop("input", "udp sport 9000-9099")
+        # The first port is the control thread's. Two nodes send it so much in the time of a lease.
+        self.hosts[0].run("nft 'add rule ip t c udp dport 9000 udp length > 150 counter'")
+        wait_for(lambda: self.await_rounds(1) or self.heartbeats() > 80, "heartbeats")
+        self.stop_job()
+
+    def heartbeats(self):
+        return int(self.hosts[0].run("nft list ruleset").split("packets ")[1].split()[0])
+
+    def test_the_error_names_a_refusal_by_the_own_kernel(self):
+        self.start_job(self.hosts, self.FIRST, block=BLOCK)
+        self.await_rounds()
+        self.hosts[1].drop("output", "")
+        self.all_fail()
+        self.assertRegex(self.nodes[1].text,
+                         "kernel of node 1 refuses datagrams for node [02] on e0: .*firewall")
+        self.assertNotIn("kernel of node 0", self.nodes[0].text)
+
+
+if __name__ == "__main__":
+    main()
