@@ -150,9 +150,11 @@ struct alignas(kCacheLine) LinkEvidence {
 
   /// See SpeedMeter.
   struct Inward {
-    Relaxed<float> bytes;   ///< Older ones count for less,
-    Relaxed<float> busy;    ///< and so do the nanoseconds that they took,
-    Relaxed<float> queued;  ///< and the part of those in which they stood in a queue.
+    Relaxed<float> bytes;        ///< Older ones count for less,
+    Relaxed<float> busy;         ///< and so do the nanoseconds that they took,
+    Relaxed<float> queued;       ///< and the part of those in which they stood in a queue.
+    Relaxed<float> delays;       ///< The sum of each byte's.
+    Relaxed<float> worst_delay;  ///< Since the last report.
     Relaxed<Duration> unreported;
     Relaxed<Time> idle_from;  ///< The last time in which nothing was on its way.
     Relaxed<Time> idle_until;

@@ -63,8 +63,8 @@ add_simulation(prompt 1 300)
 add_simulation(busy 1 400)
 add_simulation(failing_cards 1 300)
 add_simulation(dead_paths 1 200)
-# Seed 57 is expected to fail, as it does with one card: journal/bugs/early-vote-on-dead-link.md.
-add_rare_bug(cards_and_faults known_early_vote 0 300 1 "rank 3 had no error 6[.]")
+# Seed 57 is expected to fail, as it does with one card: journal/bugs/judges-fault-lawful-schedules.md.
+add_rare_bug(cards_and_faults known_early_vote 0 300 1 "P4: rank 3 had no error 6[.]")
 add_simulation(returning_card 1 4)
 add_simulation(card_speeds 1 5)
 add_simulation(bonds 1 2)

@@ -85,13 +85,13 @@ TEST_F(RefusingKernel, GetsARefusedTrainAgainInSingleDatagrams) {
 TEST_F(RefusingKernel, ThatTakesNoTrainOf64GetsShorterOnes) {
   open();
   static int refusals = 0;
-  refusals = 0;
   refusal_of = [](std::size_t datagrams) { return datagrams < 64 ? 0 : (++refusals, EINVAL); };
   for (int round = 0; round < 3; ++round) {
+    refusals = 0;
     send(64);
     ASSERT_EQ(count_arrivals(64), 64U);
+    EXPECT_EQ(refusals != 0, round == 0);
   }
-  EXPECT_EQ(refusals, 1);
   EXPECT_TRUE(takes_trains());
 }
 

@@ -130,7 +130,7 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
                     path.round_trip(), socket_.now);
   }
   if (const auto report = std::bit_cast<SpeedReport>(header.address);
-      header.kind == Kind::ack && report.fresh_rails != 0)
+      header.kind == Kind::ack && !report.is_empty())
     routes_.on_report(report, socket_.now);
   outbox_.set_max_payload(socket_.egress.max_payload(peer()));
   if (!outbox_.acknowledge(datagram, Path::echo_in(header, socket_.now), socket_.now,

@@ -14,7 +14,7 @@ constexpr float kAlike = 0.7F;
 /// it is, the more a train too many costs, and the less there is to gain.
 constexpr float kCaution = 0.1F;
 /// For each report. A shaped link passes a burst at full speed, and so seems fast while it is idle.
-constexpr float kMostGrowth = 1.5F;
+constexpr float kMostGrowth = 1.25F;
 
 /// A link is lossy if it has lost so many, which are this part of its datagrams,
 constexpr std::uint32_t kTellingLosses = 16;
@@ -103,18 +103,23 @@ void RailBalancer::on_report(const SpeedReport& report, Time now) {
   }
   if (fastest == 0) return;
   for (int rail = 0; rail < rails_; ++rail) {
-    if (!report.is_fresh(rail)) continue;
-    const float speed = report.is_idle(rail) ? 1 : report.speeds[rail] / fastest;
+    if (!report.says(rail, SpeedReport::kFresh)) continue;
+    const float speed =
+        report.says(rail, SpeedReport::kHasRoom) ? 1 : report.speeds[rail] / fastest;
     const float due = speed < kAlike ? std::max(speed - kCaution, 0.0F) : speed;
     const float share = std::max(all[rail], link(rail).share());
     if (share < Link::kLeastShare) {
-      judge_trial(rail, due, report.ends_trial(rail), now);
+      judge_trial(rail, due, report.says(rail, SpeedReport::kEndsTrial), now);
       continue;
     }
-    link(rail).set_share(std::min(due, share * kMostGrowth));
+    // What delays all links alike, such as a busy machine, makes the one with less seem slower.
+    const float least = report.says(rail, SpeedReport::kIsTimely) ? share : share / 2;
+    const float most = share * (report.says(rail, SpeedReport::kEndsTrial) ? 2 : kMostGrowth);
+    link(rail).set_share(std::clamp(due, least, most));
     LinkEvidence::Outward& own = evidence_.outward[rail];
     if (share >= kAlike) own.trial_gap.set({});
-    own.trial_at.set(now + std::max(own.trial_gap.get(), kShortestTrialGap));
+    const bool is_slow = link(rail).state() == LinkState::slow;
+    own.trial_at.set(now + std::max(is_slow ? own.trial_gap.get() : Duration{}, kShortestTrialGap));
   }
   set_shares(weights());
 }

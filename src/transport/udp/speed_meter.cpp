@@ -32,6 +32,27 @@ Duration add_busy_time(LinkEvidence::Inward& link, Time from, Time until) {
   return earlier + later;
 }
 
+SpeedReport report_of(const LinkEvidence& evidence) {
+  const auto delay_of = [](const LinkEvidence::Inward& link) {
+    return link.delays.get() / (link.bytes.get() + 1);
+  };
+  const auto& busiest = *std::ranges::max_element(
+      evidence.inward, {}, [](const LinkEvidence::Inward& link) { return link.bytes.get(); });
+  const float usual = delay_of(busiest);
+  SpeedReport report;
+  for (int rail = 0; rail < kMaxRails; ++rail) {
+    const LinkEvidence::Inward& link = evidence.inward[rail];
+    std::uint16_t& flags = report.flags[rail];
+    report.speeds[rail] = link.bytes.get() / (link.busy.get() + 1);
+    if (link.unreported.get() != Duration{}) flags |= SpeedReport::kFresh;
+    if (2 * link.queued.get() < link.busy.get() || 2 * delay_of(link) < usual)
+      flags |= SpeedReport::kHasRoom;
+    if (std::min(delay_of(link), link.worst_delay.get()) < usual && &link != &busiest)
+      flags |= SpeedReport::kIsTimely;
+  }
+  return report;
+}
+
 }  // namespace
 
 void SpeedMeter::on_arrival(int node, const Header& header, Time arrived) {
@@ -52,7 +73,11 @@ void SpeedMeter::count_batch() {
   const Time sent = batch_.first_arrived -
                     evidence.way_in.excess(stamp_of(batch_.first_arrived) - batch_.stamp, now);
   const Duration busy = add_busy_time(link, sent, now + kDelayNoise);
-  link.bytes.add(static_cast<float>(std::exchange(batch_.bytes, 0)));
+  const auto bytes = static_cast<float>(std::exchange(batch_.bytes, 0));
+  link.bytes.add(bytes);
+  const auto delay = static_cast<float>((now - sent).count());
+  link.delays.add(bytes * delay);
+  link.worst_delay.set(std::max(link.worst_delay.get(), delay));
   link.busy.add(static_cast<float>(busy.count()));
   if (now - sent > kShortestQueue) link.queued.add(static_cast<float>(busy.count()));
   link.unreported.add(busy + Duration(1));
@@ -61,17 +86,15 @@ void SpeedMeter::count_batch() {
     return;
 
   evidence.reported_at.set(now);
-  SpeedReport report{.tried_rails = batch_.ends_trial ? 1U << batch_.rail : 0};
-  for (int rail = 0; rail < kMaxRails; ++rail) {
-    LinkEvidence::Inward& each = evidence.inward[rail];
-    report.speeds[rail] = each.bytes.get() / (each.busy.get() + 1);
-    if (each.unreported.get() != Duration{}) report.fresh_rails |= 1U << rail;
-    if (2 * each.queued.get() < each.busy.get()) report.idle_rails |= 1U << rail;
+  SpeedReport report = report_of(evidence);
+  if (batch_.ends_trial) report.flags[batch_.rail] |= SpeedReport::kEndsTrial;
+  due_.push_back({batch_.peer, report});
+  for (LinkEvidence::Inward& each : evidence.inward) {
     each.unreported.set({});
-    for (Relaxed<float>* sum : {&each.bytes, &each.busy, &each.queued})
+    each.worst_delay.set(0);
+    for (Relaxed<float>* sum : {&each.bytes, &each.busy, &each.queued, &each.delays})
       sum->set(sum->get() * kKept);
   }
-  due_.push_back({batch_.peer, report});
 }
 
 std::vector<SpeedMeter::Due> SpeedMeter::take_reports() {

@@ -6,16 +6,20 @@ namespace landfall {
 
 /// What a node tells another of the links from there. An acknowledgment has it as its address.
 struct SpeedReport {
-  std::array<float, kMaxRails> speeds = {};  ///< In bytes a nanosecond.
-  // A bit for each rail.
-  std::uint16_t fresh_rails = 0;  ///< It has carried something since the last report.
-  std::uint16_t idle_rails =
-      0;  ///< It has no queue to speak of, so its speed is only a lower bound.
-  std::uint32_t tried_rails = 0;  ///< The last padding of a trial has just come by it.
+  enum Flag : std::uint16_t {
+    kFresh = 1,      ///< It has carried something since the last report.
+    kEndsTrial = 2,  ///< The last padding of a trial has just come by it.
+    /// It has no queue, or under half that of the link with the most bytes. So its speed is only a
+    /// lower bound.
+    kHasRoom = 4,
+    kIsTimely = 8,  ///< Its queue is shorter than that link's, or has been since the last report.
+  };
 
-  bool is_fresh(int rail) const { return (fresh_rails >> rail & 1) != 0; }
-  bool is_idle(int rail) const { return (idle_rails >> rail & 1) != 0; }
-  bool ends_trial(int rail) const { return (tried_rails >> rail & 1) != 0; }
+  std::array<float, kMaxRails> speeds = {};  ///< In bytes a nanosecond.
+  std::array<std::uint16_t, kMaxRails> flags = {};
+
+  bool says(int rail, Flag flag) const { return (flags[rail] & flag) != 0; }
+  bool is_empty() const { return std::ranges::max(flags) == 0; }
 };
 
 /// Measures the links from other nodes, together with the node's other sockets. A link's speed is

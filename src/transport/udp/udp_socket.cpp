@@ -78,6 +78,8 @@ Outgoing timed(Outgoing datagram, std::uint32_t now) {
   return datagram;
 }
 
+bool is_full(int error) { return error == EAGAIN || error == ENOBUFS || error == ENOMEM; }
+
 /// Names the source address, and the card unless that is 0.
 std::size_t write_source(char* at, const IpAddress& source, int card) {
   if (!source.is_v6())
@@ -190,6 +192,7 @@ void UdpSocket::send_trains(Route route) {
     message.msg_control = trains_[i].control.data();
   }
   const int source = ports_.of(route);
+  std::size_t retried = SIZE_MAX;
   // A partial send hides its error, so each round starts with the message that failed.
   for (std::size_t done = 0; done < messages_.size();) {
     // The flag holds for all the messages of a call.
@@ -203,6 +206,8 @@ void UdpSocket::send_trains(Route route) {
     // The ICMP error for an earlier datagram fails this one, though it may go to another peer.
     if (std::cmp_equal(sent, count) || read_icmp_errors(source) || sent > 0 || error == EINTR)
       continue;
+    // Such an error may outlast its message in the queue, so only a second one is this train's own.
+    if (!is_full(error) && std::exchange(retried, done) != done) continue;
     if (error != EAGAIN || !await_room(source, trains_[done])) on_refusal(trains_[done++], error);
   }
 }
@@ -255,8 +260,7 @@ void UdpSocket::on_refusal(const Train& train, int error) {
   if (first.route.flow != 0 && first.header.kind >= Kind::ack) return;
   Link& refusing = link(train.node, first.route.rail);
   refusing.on_refusal(error, now);
-  const bool is_full = error == EAGAIN || error == ENOBUFS || error == ENOMEM;
-  if (!is_full) refusing.on_failure(now);
+  if (!is_full(error)) refusing.on_failure(now);
 }
 
 /// The same errors mean a route with a smaller MTU, one that cannot segment, and none at all. False
