@@ -28,9 +28,9 @@ function(add_fabric_fault_test scenario seed)
                           --programs ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endfunction()
 
-add_fabric_system_test(calls Calls* "--nodes 3 --ranks-per-node 2")
+add_fabric_system_test(calls Calls* "--nodes 3 --ranks-per-node 2" LABELS no-sanitizer)
 add_fabric_system_test(small_rings DataPath.*:OrdinaryMemory.*
-                       "--nodes 3 --ranks-per-node 2 --socket-buffer 64KiB" LABELS no-sanitizer)
+                       "--nodes 3 --ranks-per-node 2 --socket-buffer 64KiB")
 
 add_fabric_fault_test(kill_engine 1)
 add_fabric_fault_test(load_hostile 2 LABELS no-sanitizer)

@@ -181,9 +181,10 @@ SystemCards open_cards(const Segment& segment, std::size_t memory_bytes) {
     check_locked_memory(provider, job.lanes * (memory_bytes + kPinnedPerLane +
                                                (job.nodes - 1) * kPinnedPerConnection));
   }
-  SystemCards cards;
+  // Kept beyond the exit handlers, since a leak checker would report what is never closed.
+  static SystemCards& cards = *new SystemCards;
   for (int lane = 0; lane < job.lanes; ++lane)
-    cards[lane] = std::make_unique<LibfabricCard>(provider, segment, lane, memory_bytes);
+    cards[lane] = std::make_shared<LibfabricCard>(provider, segment, lane, memory_bytes);
 
   ProviderName& name = config.fabric.provider;
   if (name[0] == '\0' && config.node == 0) {

@@ -17,7 +17,7 @@ class SystemCard : public Card {
 };
 
 /// By thread. The control thread has none.
-using SystemCards = std::array<std::unique_ptr<SystemCard>, kMaxLanes + 1>;
+using SystemCards = std::array<std::shared_ptr<SystemCard>, kMaxLanes + 1>;
 
 /// Loads libfabric, and opens a card with `memory_bytes` for each lane. It enters their addresses
 /// and their provider in the segment. Call it before other threads start, since it sets variables.
