@@ -6,7 +6,7 @@ add_library(landfall_runtime STATIC attachment.cpp topology.cpp progress_thread.
                                     rank_driver.cpp refusals.cpp session.cpp timeline.cpp timeline_file.cpp)
 target_sources(landfall_runtime PRIVATE arena.cpp backing.cpp census.cpp copy_thread.cpp heap_size.cpp)
 target_sources(landfall_runtime PRIVATE huge_pages.cpp page_map.cpp)
-target_sources(landfall_runtime PRIVATE network_probe.cpp networks.cpp rail_choice.cpp)
+target_sources(landfall_runtime PRIVATE fabric_start.cpp network_probe.cpp networks.cpp rail_choice.cpp)
 target_sources(landfall_runtime PRIVATE in_forked_child.cpp last_thread.cpp ordinary_pages.cpp shared_pages.cpp thread_stacks.cpp)
 target_link_libraries(landfall_runtime PUBLIC landfall_progress landfall_settings landfall_status
                                        PRIVATE PkgConfig::SODIUM ${CMAKE_DL_LIBS})

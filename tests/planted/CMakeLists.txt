@@ -189,6 +189,17 @@ plant(cancel_returns_like_a_commit CAUGHT_AS "P[12]" SUITES stalled_lanes EDITS
 plant(small_grant_is_not_told CAUGHT_AS "nothing moved" SUITES prompt EDITS
       transport/udp/credit.cpp "std::max(gain, kTrainCost)" "gain")
 
+# The rings of a fabric.
+
+plant(ring_is_written_before_it_is_read CAUGHT_AS "rings: .* writes over" SUITES fabric EDITS
+      transport/fabric/ring_writer.cpp "std::min(returned(), unsent)" "unsent")
+
+plant(mirror_is_reused_before_it_is_sent CAUGHT_AS "rings: .* had yet to read" SUITES fabric EDITS
+      transport/fabric/ring_writer.cpp "std::min(returned(), unsent)" "returned()")
+
+plant(late_write_of_a_card_is_believed CAUGHT_AS "P[1235]" SUITES spoilt_rings EDITS
+      transport/udp/wire.cpp "extend(seed_for(node, thread), bytes.first(size).subspan(sizeof header.crc)) == header.crc" "true")
+
 # Ordinary memory.
 
 plant(eager_data_is_freed_before_it_lands CAUGHT_AS "P[15]" SUITES lent_pages EDITS
