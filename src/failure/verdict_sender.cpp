@@ -28,6 +28,7 @@ constexpr Duration kRepairTimePerByte = std::chrono::microseconds(2);
 constexpr std::size_t kChokedRoom = 1400;
 /// A request and its answer take up to four periods on each hop, and either may be lost.
 constexpr int kPeriodsForSource = 12;
+constexpr int kPartingDatagrams = 4;
 constexpr std::size_t kHeaderBytes = kIpAndUdpHeaders + sizeof(Header);
 
 std::uint16_t to_ms(Duration time) {
@@ -278,6 +279,7 @@ std::size_t VerdictSender::send_steps(const Verdict& verdict, int node, Choice c
     const bool is_one_of_few = (fate.is_asked ? verdict.asked : count) <= kFewSteps &&
                                !pace_.is_choked() && delivery.flood != floods_;
     if (choice == Choice::due && !is_new && !is_lost && !is_one_of_few) continue;
+    if (choice == Choice::needed && (word != Word::decision || !fate.is_asked)) continue;
 
     const std::size_t before = steps.size();
     if (word == Word::decision) {
@@ -307,6 +309,12 @@ std::size_t VerdictSender::send_steps(const Verdict& verdict, int node, Choice c
 
 void VerdictSender::withdraw(const Verdict& verdict, const Send& send) {
   for (const auto& [node, contact] : contacts_) send_summary(verdict, node, true, send);
+  // On a long path the receipts are still on their way, and nobody will be here to repair a loss.
+  for (auto& [node, contact] : contacts_) {
+    contact.deliveries.resize(verdict.fates.size());
+    for (int left = contact.has_spoken ? kPartingDatagrams : 0; left > 0; --left)
+      send_steps(verdict, node, Choice::needed, send);
+  }
 }
 
 void VerdictSender::send_summary(const Verdict& verdict, int node, bool is_last, const Send& send) {

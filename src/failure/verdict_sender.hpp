@@ -94,8 +94,8 @@ class VerdictSender {
     Delivery& delivery(std::size_t index);
   };
 
-  /// Which of the steps that a contact lacks are to go.
-  enum class Choice : std::uint8_t { due, all };
+  /// Which of the steps that a contact lacks are to go. A decision is needed if it was asked for.
+  enum class Choice : std::uint8_t { due, all, needed };
 
   void choose_sources(const Verdict& verdict, Time now);
   std::optional<int> next_source(const Verdict& verdict, std::size_t index);

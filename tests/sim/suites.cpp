@@ -558,6 +558,14 @@ void run_long_confirmation(std::uint64_t /*seed*/, Dice& dice, const Player& pla
   play(draw_long_confirmation(dice));
 }
 
+/// The holder of a decision may settle before it can learn that the decision was lost.
+void run_lossy_confirmation(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_long_confirmation(dice);
+  scenario.weather.delay = 500ms + dice.up_to(1s);
+  scenario.weather.loss = 0.05;
+  play(scenario);
+}
+
 /// A survivor's engine is kept off its core for a moment, about when the verdict is due.
 void run_starved_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_long_confirmation(dice);
@@ -1107,6 +1115,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"long_path", 5000, run_long_path},
     {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
     {"long_confirmation", 3000, run_long_confirmation},
+    {"lossy_confirmation", 2000, run_lossy_confirmation, kLate, 14},
     {"starved_verdict", 3000, run_starved_verdict, kLate, 3},
     {"far_apart", 200, run_far_apart},
     {"lost_contacts", 1000, run_lost_contacts},
