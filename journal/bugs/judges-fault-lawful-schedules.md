@@ -8,6 +8,7 @@
 |---|---|---|
 | `queued_vote_lost_node` 1400028123 | No call has returned for 40 s. | One step sends 0.5 MB through 152 kbit/s, beside the heartbeats. Nothing is resent, and it ends after 45 s. |
 | `links_in_overload` 1300001107 | The same. | Steps through 350 kbit/s take 60 and 74 s, and succeed. Heartbeats, probes and acknowledgments take over two thirds of that port. |
+| `lossy_dead_link` 361 | The same. | At 25% loss a block crosses a live link at 10 kB a second. No call needs the dead one yet. |
 | `entangled` 1820009613, `entangled_faults` 15082, `staggered` 3148 | Nobody woke a rank for its work. | A leader looks every 1 ms whether the data beside its deposits has left. A beat ran its pass at most 0.4 ms before that deadline. `entangled` 1810009390 had a deadline 17 µs away on a6322b2. |
 | `long_path` 1300004072 | An error came 9.9 s after a link was needed. | The link first lost only probes, and that step succeeded. The next needed it 0.55 s after the last of them, so the judge took both for one need. From there the error took 7.4 s, which is [the known delay of a long path](late-errors-behind-slow-port.md). |
 | `long_path` 4419 | The same, with 17.3 s. | The first lost probes were for a vote that had arrived. No call returned meanwhile, so the judge took the job to be at rest, but its step needed the link only 7 s later. |
@@ -20,6 +21,6 @@ With the limit for a hang at 400 s, in a copy of the judge, the first two pass e
 **Tried.** Nothing in code. Each obvious remedy would also let a real bug pass: a longer limit a livelock, and a pending deadline a lost wake-up.
 
 **Test.** These expect the failures: `sim.queued_vote_lost_node.slow_step_taken_for_hang`,
-`sim.entangled_faults.beat_precedes_deadline`, `sim.memory.queues_still_fill`, `sim.long_path.link_taken_for_needed` and
+`sim.lossy_dead_link.slow_step_taken_for_hang`, `sim.memory.queues_still_fill`, `sim.long_path.link_taken_for_needed` and
 `sim.overlaps.leaving_differs`. The errors of `long_confirmation` now come sooner, so its seeds pass, though the judge is as it was.
-So do `links_in_overload` 1300001107 and `entangled` 1820009613, whose schedules have shifted. They are replays now.
+So do `links_in_overload` 1300001107, `entangled` 1820009613 and `entangled_faults` 15082, whose schedules have shifted. They are replays now.

@@ -16,7 +16,8 @@ overload stops that, but failed to in four ways.
 | `queued_vote_lost_node` 7800021 | For over 2 s the port passed only data for the lost node. No late datagram arrived, so the overload expired, and probes took the queue from 11 s to 15. | After a long queue, the overload lasts for as long again as that queue, up to 2 s. The error comes after 22 s, not 28. |
 
 The 22 s are two real waits. The victim's proof might be in the queue of 11 s, which puts off the alarm. The slow node may then have decided a step that
-the other survivor has in doubt, and its answer takes 6 s through what is left of the queue. Settling sooner would risk a split. That breaks P4, and is [a known issue](late-errors-behind-slow-port.md), which `sim.queued_vote_lost_node.late_behind_a_second_queue` expects.
+the other survivor has in doubt, and its answer takes 6 s through what is left of the queue. Settling sooner would risk a split. That breaks P4, and is [a known issue](late-errors-behind-slow-port.md), which `sim.hidden_queue_cut.late_behind_a_second_queue` expects.
+The schedule of 7800021 has shifted since. It names the wrong node again, as in 0.4.1, and is that expected failure.
 It is as frequent as in 0.4.1: 4 of 4,000 fresh seeds, against 5.
 
 The first form of the third fix took a proof for new only if it had moved by 25 ms at once. Urgent heartbeats move it by
