@@ -28,6 +28,7 @@ add_system_test(calls.one_node Calls* "--nodes 1 --ranks-per-node 5")
 add_system_test(calls.uneven_nodes Calls* "--nodes 3 --ranks-per-node 7,7,3 --driver lanes")
 add_system_test(LargeSplit LargeSplit.* "--nodes 3 --ranks-per-node 43 --lanes 1"
                 LABELS no-sanitizer)
+add_system_test(SharedCores SharedCores.* "--nodes 3 --ranks-per-node 2")
 add_system_test(calls.deep_tree Calls* "--nodes 9 --ranks-per-node 1 --radix 2")
 add_system_test(calls.interleaved Calls* "--nodes 1 --ranks-per-node 8 --driver ranks"
                 ARGUMENTS interleaved)

@@ -139,6 +139,14 @@ void expect_little_memory(const Job& job) {
   const auto allreduce = [&] { world.allreduce(send.subspan(1), Reduction::max); };
   expect("allreduce", allreduce, send,
          [&](std::size_t i) { return std::pair(i == 0 ? job.rank() : job.size() - 1, i); });
+  const auto reduce_even_words = [&] {
+    const Sizes extents = {send.size() / 2};
+    const std::vector<std::int64_t> strides = {16};
+    world.allreduce(std::as_writable_bytes(send), {.extents = extents, .byte_strides = strides},
+                    Scalar::u64, Reduction::max);
+  };
+  expect("allreduce with strides", reduce_even_words, send,
+         [&](std::size_t i) { return std::pair(i % 2 == 0 ? job.size() - 1 : job.rank(), i); });
 
   // Each block is every fourth row, on both sides. The kernel copies only the long ones.
   for (const std::int64_t row : {25, 1025}) {

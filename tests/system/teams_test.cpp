@@ -1,5 +1,6 @@
 #include <future>
 
+#include "base/cpu_set.hpp"
 #include "harness.hpp"
 
 namespace landfall::test {
@@ -63,6 +64,26 @@ TEST(LargeSplit, GivesEvenAndUnevenTeams) {
   expect_split([](int rank) { return rank % 8; }, [](int rank) { return -rank; });
   expect_split([](int rank) { return rank % 3 == 1 ? 5 : -1; }, zero);
   expect_split([](int rank) { return rank * rank % 7 - 1; }, [](int rank) { return rank % 5; });
+}
+
+/// On three cores, lanes move the smallest of these blocks, and ranks take turns at the others.
+TEST(SharedCores, PencilsAreRightAndLeaveTheAffinityAlone) {
+  std::vector<int> cpus = CpuSet::of_this_thread().list();
+  cpus.resize(std::min<std::size_t>(cpus.size(), 3));
+  CpuSet(cpus).bind_this_thread();
+  TestJob job;
+  const Team row = split(job.world(), job.node(), job.rank());
+  const Team column = split(job.world(), row.rank(), job.rank());
+  int step = 0;
+  for (const std::size_t words : {1024, 100, 4096, 25'000, 1023}) {
+    for (const Team* team : {&column, &row, &column}) {
+      std::vector<std::uint64_t> send(team->size() * words), receive(send.size());
+      fill_alltoall(*team, send, ++step);
+      team->alltoall(send, receive);
+      EXPECT_TRUE(holds_alltoall(*team, receive, step));
+    }
+  }
+  EXPECT_EQ(CpuSet::of_this_thread().list(), cpus);
 }
 
 TEST(Calls, ANegativeColourJoinsNoTeam) {
