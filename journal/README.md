@@ -30,6 +30,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [who-sends](who-sends.md) | Where ranks drive, one sends a target the small blocks of its whole node. | |
 | [timers](timers.md) | Timers grow with the job, so that none fires in a healthy small step. | |
 | [small-steps](small-steps.md) | What barriers, broadcasts and halos cost, and why. | |
+| [turns](turns.md) | Ranks on shared cores move a pencil's blocks themselves, and yield to each other instead of sleeping. | |
 | [mid-size-allreduce](mid-size-allreduce.md) | A reduction of a few KiB takes one step. | |
 | [large-allreduce](large-allreduce.md) | Why a large reduction does not reduce by node first, and needs no entry vote. | `a64b860` |
 | [all-cores](all-cores.md) | Why a node has a lane for each core, and what makes that harmless on slow links. | `03066f4` |

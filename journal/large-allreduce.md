@@ -27,3 +27,14 @@ p50 in ms, median (range) of three alternating runs on 32 cores:
 | After | 0.18 | 0.48 (0.43–0.49) | 0.67 (0.66–0.71) | 3.7 (3.2–3.8) |
 
 At 8 KiB there is one slice, so that column is the gain of the dropped votes alone. **The aim is missed**, at four times.
+
+## Needless wake-ups
+
+A profile of 8 KiB at 64×16 was mostly wake-ups. A rank waited for every neighbour to enter, also for those with no block for it, and each one that entered woke it.
+It now waits only for those with a block (`1dfd76f4`), in a gather or broadcast too. Three runs in turn on a quiet machine gave 22.9, 19.8 and 19.4 ms, against 26.0, 28.6 and 25.0 for
+`af10882`, which lacks other changes as well. Eight bytes took 8.1, 5.6 and 7.0. **That is still three times.** A rank wakes three times, for two decisions and the result, and once for eight bytes.
+
+## Memory
+
+The slices of all members took as much room as the values, and each step could copy 12 MiB more. The values now go in equal parts of up to 3 MiB (`3eee7883`), which gives the same bits.
+Each part costs two votes. That was not timed.

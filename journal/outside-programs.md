@@ -21,5 +21,16 @@ plain x86-64 then runs at under half its speed on this processor, until somethin
 
 ## What is left
 
-The preload is now about level with MPI on the two models, and not ahead. 2DECOMP's transposes within a node are the largest gap, at 6.9 ms against 6.0 in the better run.
-Their profile has the same kernel copy as MPI's, and the rank's own block is streamed past the cache although the program reads it at once.
+The preload is now about level with MPI on the two models, and not ahead. 2DECOMP's transposes between nodes are the largest gap. We first took those for the ones within a node, and blamed the streaming
+of the rank's own block. Both guesses were wrong. These are ms for the two transposes between nodes, in four runs in turn at 4×4, beside builds:
+
+| Way | ms |
+|---|---|
+| MPI | 14.4, 14.5, 13.3, 13.7 |
+| Preloaded, with a fence after each datagram | 16.5, 16.9, 15.9, 14.9 |
+| **Without those fences** | 16.6, 15.4, 14.4, 15.6 |
+| Without streaming stores | 16.3, 16.4, 16.9, 18.8 |
+| That, [receiving straight into the target](turns.md#what-lost) | 16.5, 15.4, 17.1, 16.2 |
+
+In a profile, our copies and checksums take as long as MPI's copies. The rest is probably waiting: the program reports the mean over its ranks, and our call ends with the team's slowest.
+At 8×16 on 16 cores, all four transposes took 29.4 ms before [turns](turns.md) and 21.7 with them, against MPI's 17.5, in single runs.

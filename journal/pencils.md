@@ -92,7 +92,9 @@ Members of an `alltoallv` do not know each other's sizes, but both ends of a blo
 
 Ranks win these, and lanes win large jobs and [plans](who-drives.md).
 
-## What is left
+## What was left
+
+[Turns](turns.md) followed, and lowered the size from which ranks drive.
 
 | Quiet | 0.4.1 | Now | Aim |
 |---|--:|--:|--:|

@@ -5,9 +5,11 @@ buffers whole, which hid that, and the rank driver was already wrong.
 
 **Fixed** in `38abdc5`. `/proc/self/pagemap` tells whether `receive` has only private pages, which no other address can show. Otherwise
 `/proc/self/maps` gives the exact parts of files, and `send` is copied if they overlap. Reading the maps in every call would cost more than a small step.
-The check adds three system calls to each call on ordinary memory, and one for each further MiB. That commit looked only at the two ends, and only if both buffers were ordinary. A second tester found both holes.
-A rank with no free descriptor cannot ask, and copies `send`, which may then fail with `out_of_memory`.
+That commit looked only at the two ends, and only if both buffers were ordinary. A second tester found both holes.
+
+It also opened the page map in every call, so a rank with no free descriptor had to copy `send`, and failed. Since `ccbd74ad` both files stay open, and
+from Linux 6.11 on, one `PROCMAP_QUERY` for each mapping of `send` gives the answer.
 
 The same tester had a pager for user mode take a page during a step, which ended the job. The owner's thread now repeats a copy at which the kernel has failed.
 
-**Test**. `OrdinaryMemory.TwoMappings*` and `OrdinaryMemory.APageThatGoesDuringAStepIsFetchedByItsOwner`.
+**Test**. `OrdinaryMemory.TwoMappings*`, `AskingLinux.*` and `OrdinaryMemory.APageThatGoesDuringAStepIsFetchedByItsOwner`.
