@@ -43,6 +43,17 @@ therefore counts from 0.8 s later. The slowest error in 5,000 schedules of `dead
 `verbs;ofi_rxm` pinned 33 MiB with one peer, and about 2 MiB for each further one. With `FI_OFI_RXM_BUFFER_SIZE=256` it pins 1.3 MiB beside the rings, with one peer and with five.
 Connections open when they are first used, so start-up tries to lock the most that they may need: 2 MiB for a lane and 256 KiB for a peer. That includes a guess for a real card's queues.
 
+## What was run
+
+| Run | Outcome |
+|---|---|
+| 29,000 schedules of the five suites | No violation |
+| All 118 fault scenarios once over `tcp;ofi_rxm`, on an early build | Three failed. Two met a rebuild of the engine. `overlap_three` with seed 26401 had its error after 5.16 s, and after 5.1 s on that day's UDP too. |
+| The 36 tests of `soft-roce`, on a host with a load of over 100 | Each has passed, but not all in one run. The first run failed four: a figure for locked memory that was not rounded up, a guest with too little memory, a cut that made no write fail, and `DeadPort`. |
+
+Two failures on Soft-RoCE are unexplained. That `DeadPort` saw its error after 7.1 s, where four later cuts took under 5 s. `FailedWrite` failed in one of three runs on fresh cards, and its message was not kept.
+Soft-RoCE itself is frail: once its link had been down, no new job got through, and a link that refused every packet left a process that SIGKILL did not end.
+
 ## Speed
 
 Three rounds of [the manual's table](../docs/fabric.md#speed), as p50 in ms, at `104ada61`:
