@@ -72,6 +72,20 @@ For the last row's sake, ranks drive only if a socket holds 8 KiB from every pee
 
 ## What is left
 
+| Quiet, as built | Landfall | Open MPI | Ratio of the medians | Aim |
+|---|--:|--:|--:|---|
+| Pencils, 64×16, 32 KiB | 187, 172, 175 | 180, one run | 1.03 | 1.1, missed |
+| 16×16, 64 KiB | 20.8, 21.5, 22.4 | 18.4, 18.4, 19.0 | 0.86 | 1.0, missed |
+| The same, preloaded | 21.4, 21.3, 21.0 | Those runs | 0.87 | 1.0, missed |
+| 16×16, 8 KiB | 5.58, 5.59, 5.94 | 3.35, 3.50, 3.44 | 0.62 | 0.6 |
+| 8×4 in four teams, 128 KiB | 1.92, 1.96, 2.08 | 1.66, 1.53, 1.64 | 0.84 | 1.05, missed |
+| The world at 4×8, 8 KiB of ordinary memory | 0.69, 0.74, 0.73 | 0.57, 0.60, 0.58 | 0.80 | 1.1, missed |
+| That on private memory with a late rank, as the mean | 0.86, 0.87, 0.86 | 0.79, 0.77, 0.77 | 0.90 | 1.0, missed |
+| Rows and columns of 8×16 on six cores, preloaded; another series | 112, 109 | 89, 73 | 0.74 | 0.83, missed |
+
+Uneven blocks are slower than even ones. For the world at 16×16 with 8 KiB of ordinary memory, `alltoall` took 41.9 twice, `alltoallv` 48.9 and 47.4, and that with `--skew` 64.0 and 63.2.
+On private memory they took 38, 40 and 49. That was not profiled.
+
 With a core for each rank, at 8×2 with 128 KiB, the usual rank has all its blocks after 0.55 ms, the slowest after 0.8, and the call ends 0.1 ms later. Open MPI takes 0.63.
 
 - A block of 128 KiB is two trains and one datagram more, so a rank makes 21 sends for its blocks, and 14 for the vote and its confirmation.
