@@ -23,6 +23,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [copy-or-lend](copy-or-lend.md) | Neighbours borrow ordinary memory too, copies have a fixed room, and the owner copies where the kernel may not. | Huge pages and tiles |
 | [huge-pages](huge-pages.md) | Lent memory moves to huge pages, its blocks go in tiles, and trains are built where others arrived. | |
 | [reader-thread](reader-thread.md) | A rank reads its neighbours through a thread that it can leave behind. | |
+| [notions-of-slow](notions-of-slow.md) | Most rules for slow networks are needed, and the health of links cannot replace them. | |
 | [pencils](pencils.md) | A lane counts the votes of teams that run side by side, ranks on shared cores yield, and both drivers stay. | |
 | [who-drives](who-drives.md) | When lanes move a step's blocks, and when ranks do. | |
 | [who-gets-the-core](who-gets-the-core.md) | Where threads outnumber cores, lanes give way to entering ranks and to each other. | |

@@ -90,7 +90,7 @@ void Control::receive(Bytes bytes, Duration waited) {
   }
   // An alarmed engine takes in no decision but through the verdict, which all survivors share. But
   // on a slow network a node may have left before the alarm could reach it.
-  if (agreement_.raised() && !lease_.is_slow()) return;
+  if (agreement_.raised() && !is_slow()) return;
   if (datagram->header.kind == Kind::obituary) {
     if (!payload.empty() && !on_leaving(sender, payload)) counts_.rejected.add();
     if (payload.empty() && !leaving_ && !agreement_.raised())
@@ -245,15 +245,14 @@ bool Control::awaits_news() const {
   // A member that answers, but learns nothing in several round trips, is not getting the steps.
   const Duration silence = node_.job.silence;
   const FloodPace& pace = agreement_.pace();
-  const Duration patience =
-      std::max(lease_.is_slow() ? silence : Duration{}, pace.stretched(silence / 3));
+  const Duration patience = std::max(is_slow() ? silence : Duration{}, pace.stretched(silence / 3));
   if (now_ - agreement_.changed_at() > patience + 4 * lease_.queue()) return false;
   // Once the queue has drained, a member that stays silent for longer than is harmless is lost.
   const Duration lull = std::max(kFloodsOfALull * pace.period(),
                                  std::min(kFloodsOfALull * pace.slowest(), limits_.harmless));
   if (is_choked() && now_ - agreement_.progressed_at() < lull + 2 * agreement_.lag()) return true;
   // Until the others fall silent, a missing echo does not show that they have settled without us.
-  if (lease_.is_slow() && now_ - heard_at_ < longest_gap() && agreement_.awaits_echo()) return true;
+  if (is_slow() && now_ - heard_at_ < longest_gap() && agreement_.awaits_echo()) return true;
   // Under loss the alarm may come only with the lease, which leaves less than a round trip.
   const bool was_heard = lease_.age(node_.index) < limits_.harmless;
   if (was_heard && !agreement_.is_heard() && now_ - raised_at_ < kLongestGap) return true;
@@ -261,14 +260,15 @@ bool Control::awaits_news() const {
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =
       now_ - std::max(agreement_.progressed_at(), is_late ? agreement_.differed_at() : Time{});
-  if (!lease_.is_slow()) return stalled < kLongestFloodGap + agreement_.lag();
+  if (!is_slow()) return stalled < kLongestFloodGap + agreement_.lag();
   if (!agreement_.has_use_for_news()) return stalled < kLongestFloodGap;
   return std::min(stalled, lease_.time_without_news()) < longest_gap();
 }
 
 /// Over a distance the alarm comes too late to leave time for an engine that waits for a core.
 Duration Control::longest_gap() const {
-  return std::max(kLongestGap, lease_.is_distant() ? limits_.starvation : Duration{});
+  return std::max(kLongestGap,
+                  lease_.slowness() == Slowness::distant ? limits_.starvation : Duration{});
 }
 
 Duration Control::verdict_age() const {
@@ -313,14 +313,13 @@ void Control::settle() {
   if (age < shown_age_ && shown_age_ > limits_.lease) show_age();
   is_near_deadline_ |= age >= limits_.last_news;
   // On a slow network every member is late, and a question and its answer take too long.
-  agreement_.refuse_latecomers(is_near_deadline_ && !lease_.is_slow() && !is_choked() &&
-                               !lease_.overload().has_late_arrivals());
+  agreement_.refuse_latecomers(is_near_deadline_ && !is_slow() && !is_choked());
   // A verdict that waits for a dead member must not get these as news just before its deadline.
   if (is_near_deadline_ || now_ - raised_at_ >= limits_.starvation)
     agreement_.volunteer(VerdictSender::kFewSteps);
   // If the queue has drained, asking is quick, and all the decisions would only build it again.
-  const bool is_asking_slow = lease_.is_slow() && now_ - raised_at_ >= kLongestFloodGap;
-  const bool is_far = lease_.overload().is_distant() && now_ - raised_at_ >= kQuickEcho &&
+  const bool is_asking_slow = is_slow() && now_ - raised_at_ >= kLongestFloodGap;
+  const bool is_far = lease_.slowness() == Slowness::distant && now_ - raised_at_ >= kQuickEcho &&
                       !agreement_.is_heard_by_all();
   if (is_far || (is_near_deadline_ && is_asking_slow))
     agreement_.volunteer(FailureAgreement::kManySteps);

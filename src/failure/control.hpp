@@ -59,6 +59,7 @@ class Control {
   void forget_old_decisions();
   void send_heartbeat(std::span<const int> nodes);
   bool is_choked() const { return agreement_.pace().is_choked(); }
+  bool is_slow() const { return lease_.slowness() != Slowness::none; }
   bool awaits_news() const;
   Duration longest_gap() const;
   Duration verdict_age() const;

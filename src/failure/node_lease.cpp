@@ -32,10 +32,11 @@ NodeLease::NodeLease(const Node& node, Time now)
 void NodeLease::look(Time now) {
   clock_.advance(now, vitals_.look(clock_, now, victim_heard_.has_value()));
   is_long_ = overload_.is_long() || (is_long_ && victim_heard_);
-  is_distant_ = overload_.is_distant() || (is_distant_ && victim_heard_);
-  if (!victim_heard_) return;
-  queue_since_halt_ = std::max(queue_since_halt_, overload_.long_queue());
-  is_slow_ |= queue_since_halt_ != Duration{} || is_distant_;
+  const Slowness latest = overload_.is_distant()                 ? Slowness::distant
+                          : overload_.long_queue() != Duration{} ? Slowness::queued
+                                                                 : Slowness::none;
+  slowness_ = victim_heard_ ? std::max(slowness_, latest) : latest;
+  if (victim_heard_) queue_since_halt_ = std::max(queue_since_halt_, overload_.long_queue());
 }
 
 bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {

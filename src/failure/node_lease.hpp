@@ -8,6 +8,13 @@
 
 namespace landfall {
 
+/// Why the trips of a verdict may take long. Each is worse than the one before.
+enum class Slowness : std::uint8_t {
+  none,
+  queued,   ///< Some datagrams keep coming over 0.5 s late.
+  distant,  ///< The heartbeats of some contact keep taking 150 ms or more.
+};
+
 /// A node goes on only while it has proof that every node was alive less than Limits::lease ago.
 /// Its proof of itself is the echo: what the others say they have heard. Heartbeats spread the
 /// newest proof of each node, dated on the job's clock.
@@ -59,10 +66,8 @@ class NodeLease {
   /// Whether some node is missing a vote, while some node does not keep up with a socket or
   /// the network is overloaded.
   bool may_hold_up_a_vote(bool port_overflows) const;
-  /// Since the halt: whether the verdict's trips take long.
-  bool is_slow() const { return is_slow_; }
-  /// See Overload::is_distant. It stays after the halt.
-  bool is_distant() const { return is_distant_; }
+  /// After the halt it is the worst since.
+  Slowness slowness() const { return slowness_; }
   /// For how long nothing has come that another node sent before its halt. What that node decided
   /// follows right behind.
   Duration time_without_news() const { return clock_.now() - last_news_; }
@@ -118,8 +123,7 @@ class NodeLease {
   std::optional<int> halted_node_;
   bool is_suspended_ = false;
   bool is_undecided_ = false;
-  bool is_slow_ = false;
-  bool is_distant_ = false;
+  Slowness slowness_ = Slowness::none;
   bool is_long_ = false;  ///< See Overload::is_long. It stays after the halt.
 
   // Times are on the job's clock.

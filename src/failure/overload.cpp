@@ -14,7 +14,7 @@ constexpr Duration kFarBehind = 5 * kBeatPeriod;
 constexpr Duration kStuck = 15 * kBeatPeriod;
 /// Enough for the news to reach all of 1,024 nodes.
 constexpr Duration kOverloadLasts = 6 * kBeatPeriod;
-/// Even the slowest link delivers a datagram this often.
+/// A busy link of over 24 kbit/s delivers a datagram this often.
 constexpr Duration kLongestLull = 5 * kBeatPeriod;
 /// A thread that wakes from a pause sends or reads one burst of late datagrams, which is no queue.
 constexpr Duration kLongestBurst = 4 * kBeatPeriod;
@@ -180,7 +180,8 @@ void Overload::on_late(Duration delay) {
   News late{};
   late.late_since = late.late_until = now;
   merge(late);
-  // A long queue stays credible through a lull, but lends no credit to a burst beside it.
+  // A known long queue may have grown during a lull. Any other counts only for as long as late
+  // datagrams have kept coming, or one burst after a pause would put off the error.
   const Duration credible =
       before != Duration{} ? before + kLongestLull : now - news_.late_since - kLongestBurst;
   news_.queued_until = std::max(news_.queued_until, now + std::min(delay, credible));
