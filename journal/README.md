@@ -62,6 +62,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [fabric](fabric.md) | RDMA writes carry the datagrams of the one protocol, into rings of the engine. | |
 | [shared-links](shared-links.md) | Nodes follow each path's MTU, and do not drown their own heartbeats. | |
 | [data-path](data-path.md) | Plain system calls and one copy, against io_uring and zero-copy. | |
+| [several-cards](several-cards.md) | Each train picks a card and a source port. Receivers measure the speeds. | |
 | [trains](trains.md) | What a byte costs a lane: accounting by trains, against splicing, huge pages and a fused checksum. | |
 | [streaming-stores](streaming-stores.md) | When copies write past the cache. | |
 | [waiting-and-cores](waiting-and-cores.md) | How threads wait, and where they run. | |

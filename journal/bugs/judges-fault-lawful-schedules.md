@@ -15,6 +15,7 @@
 | `long_confirmation` 551 and 2001 | Errors came after 5.05 and 5.11 s. | The paths have 116 and 144 ms of delay. P4 adds that, and the judge does so only from 150 ms on. |
 | `memory` 2000000000, and 4 more of 18 fresh seeds | The engines grow by over 8 bytes a step. | The growth ends. They hold 348, 408, 415 and 427 kB after 1,400, 8,600, 17,000 and 35,000 steps, and two other seeds go alike. What fills up was not traced. |
 | `overlaps` 18654 | Leaving succeeded on one survivor and failed on another. | The others had left when a deaf node raised its alarm. The last survivor got no echo, and followed that node's verdict. P6 exempts the final `leave`, and the judge does not. |
+| `cards_and_faults` 57, also with one healthy card | An error came 6.6 s after a link was needed. | The link lost a vote whose sender had finished its step, and whose target then computed for 8 s. The alarm came 30 ms after the target's next call. Whether an earlier call needed the link was not traced. |
 
 With the limit for a hang at 400 s, in a copy of the judge, the first two pass every check.
 
