@@ -11,6 +11,7 @@ namespace {
 /// The errno for a send of so many datagrams, or 0.
 int (*refusal_of)(std::size_t datagrams) = nullptr;
 bool lacks_gro = false;
+int last_flags = 0;
 
 }  // namespace
 
@@ -21,6 +22,7 @@ int __real_setsockopt(int fd, int level, int option, const void* value, socklen_
 
 int __wrap_sendmmsg(int fd, mmsghdr* messages, unsigned count, int flags) {
   if (refusal_of == nullptr) return __real_sendmmsg(fd, messages, count, flags);
+  last_flags = flags;
   // These tests send bare headers, so each part is a datagram.
   errno = refusal_of(messages[0].msg_hdr.msg_iovlen);
   return errno != 0 ? -1 : __real_sendmmsg(fd, messages, 1, flags);
@@ -93,6 +95,16 @@ TEST_F(RefusingKernel, ThatTakesNoTrainOf64GetsShorterOnes) {
     EXPECT_EQ(refusals != 0, round == 0);
   }
   EXPECT_TRUE(takes_trains());
+}
+
+TEST_F(RefusingKernel, IsToldThatANeighbourLivesOnlyOnceItIsHeard) {
+  open();
+  refusal_of = [](std::size_t /*datagrams*/) { return 0; };
+  for (const bool is_heard : {false, true, false}) {
+    if (is_heard) status_->links[0].rails[0].on_heard(clock_now());
+    send(1);
+    EXPECT_EQ((last_flags & MSG_CONFIRM) != 0, is_heard);
+  }
 }
 
 TEST_F(RefusingKernel, NeedsNoGroWithoutOffload) {
