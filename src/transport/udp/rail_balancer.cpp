@@ -24,6 +24,7 @@ constexpr float kTellingLossRatio = 4;
 
 /// A link that is back so soon has only given its answer after another's.
 constexpr Duration kBriefOutage = milliseconds(20);
+constexpr float kReturningShare = 0.25F;
 constexpr Duration kShortestTrialGap = milliseconds(250);
 constexpr Duration kLongestTrialGap = milliseconds(4000);
 /// In trains, each beside one of data. They are more than the burst that a shaped link passes.
@@ -168,7 +169,7 @@ void RailBalancer::on_return(int rail, Time sent, Time now) {
   Link& back = link(rail);
   // A card that returns may be much slower than it was.
   if (now - back.changed_at() > kBriefOutage)
-    back.set_share(std::min(back.share(), Link::kLeastShare));
+    back.set_share(std::min(back.share(), kReturningShare));
   back.on_success(sent);
   set_shares(weights());
 }
