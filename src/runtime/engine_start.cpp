@@ -235,6 +235,7 @@ void EngineStart::configure(EngineConfig& config, const std::vector<Announcement
   config.starter = getpid();
   config.network = settings_.network;
   config.seed = settings_.seed;
+  config.has_fixed_ports = settings_.port != 0;
   config.offload = settings_.offload;
   config.fabric = fabric_config_of(settings_);
   config.cpus = topology_.cpus;

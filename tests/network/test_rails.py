@@ -8,14 +8,16 @@ from test_choice import BLOCK, Switches
 class Rails(Switches):
     """With a lane's blocks. A silence of 3 s would end the job."""
 
-    DRIVER = "lanes"
+    DRIVER, OPTIONS = "lanes", "--port 9000"
 
     def setUp(self):
         super().setUp()
         self.add_network(1)
         for host in self.hosts:
             host.inside += ["env", f"LANDFALL_DRIVER={self.DRIVER}"]
-        self.start_job(self.hosts, self.FIRST, "--interface e0,e1", BLOCK)
+        if self.OPTIONS:
+            self.hosts[0].drop("input", "udp sport != 9000-9099")
+        self.start_job(self.hosts, self.FIRST, f"--interface e0,e1 {self.OPTIONS}", BLOCK)
         self.await_rounds()
 
     def await_blocks_on(self, card):
@@ -28,10 +30,20 @@ class Rails(Switches):
             return 4 * own > sum(both)
         wait_for(carries, f"blocks on {card}")
 
+    def reload_card(self):
+        """It returns as it was, but for its index."""
+        host = self.hosts[1]
+        hardware = host.run("ip -brief link show e1").split()[2]
+        host.run("ip link delete e1")
+        host.plug("e1", self.switch, "p11")
+        host.run(f"ip link set e1 address {hardware}",
+                 f"ip address add {self.ADDRESS.format(1, 2)}{self.PREFIX} dev e1")
+        self.switch.run("ip link set p11 master hub1")
+
     def test_each_card_may_die_and_is_used_again(self):
         self.switch.run("ip link set p11 nomaster")
         self.await_rounds(20)
-        self.switch.run("ip link set p11 master hub1")
+        self.reload_card()
         self.await_blocks_on("e1")
         self.hosts[1].drop("output", "oifname e0")
         self.await_rounds(20)
@@ -43,7 +55,7 @@ class Rails(Switches):
 
 
 class RailsOfRanks(Rails):
-    DRIVER = "ranks"
+    DRIVER, OPTIONS = "ranks", ""
     ADDRESS, PREFIX = "fd0{}::{}", "/64 nodad"
     FIRST = "[fd00::1]"
 

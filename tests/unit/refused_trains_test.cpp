@@ -1,6 +1,7 @@
 // Kernels that refuse trains, played by wrappers round the real calls on loopback.
 #include <gtest/gtest.h>
 #include <netinet/udp.h>
+#include <sys/resource.h>
 
 #include "base/bound_socket.hpp"
 #include "base/waiting.hpp"
@@ -127,6 +128,20 @@ TEST_F(RefusingKernel, TakesALinkDownWithoutARouteButNotWithAFullQueue) {
   send(1);
   EXPECT_EQ(link().refusal({}), ENETUNREACH);
   EXPECT_EQ(link().state(), LinkState::down);
+}
+
+TEST_F(RefusingKernel, KeepsHalfOfAllDescriptorsFromSpareFlows) {
+  config_->ends[0][0].ip = IpAddress::loopback();
+  SourcePorts ports(bind_udp(IpAddress::loopback()).socket, *config_);
+  const int spare = ports.of({0, 1});
+  EXPECT_NE(spare, ports.listening());
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit tight{static_cast<rlim_t>(spare) * 2, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &tight);
+  const int next = ports.of({0, 2});
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_EQ(next, ports.listening());
 }
 
 }  // namespace

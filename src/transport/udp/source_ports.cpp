@@ -1,7 +1,15 @@
 #include "transport/udp/source_ports.hpp"
 
+#include <net/if.h>
+#include <sys/resource.h>
+
+#include "base/clock.hpp"
+
 namespace landfall {
 namespace {
+
+/// After a socket could not be opened.
+constexpr Duration kOpeningPause = std::chrono::milliseconds(100);
 
 int set(const Fd& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value);
@@ -25,7 +33,7 @@ IpOptions IpOptions::of(const IpAddress& address) {
 SourcePorts::SourcePorts(Fd listening, const EngineConfig& config)
     : config_(config), ip_(IpOptions::of(config.ends[config.node][0].ip)) {
   checked(prepare(listening), "forbid IP fragments and ask for ICMP errors");
-  sockets_[0][0] = std::move(listening);
+  rails_[0] = std::move(listening);
 }
 
 int SourcePorts::prepare(const Fd& socket) const {
@@ -36,8 +44,28 @@ int SourcePorts::prepare(const Fd& socket) const {
   return set(socket, ip_.level, ip_.receive_errors, 1);
 }
 
-Fd SourcePorts::open(int rail) const {
-  Fd opened = bind_any_port(config_.ends[config_.node][rail].ip);
+int SourcePorts::of(Route route) {
+  // A firewall may pass no other source port than the one that the user has named.
+  Fd& socket =
+      route.flow != 0 ? spares_[route.flow - 1] : rails_[config_.has_fixed_ports ? 0 : route.rail];
+  if (!socket && clock_now() >= may_open_at_) {
+    socket = open();
+    if (!socket) may_open_at_ = clock_now() + kOpeningPause;
+  }
+  return socket ? socket.get() : listening();
+}
+
+void SourcePorts::find_card(int rail) {
+  new_cards_[rail] = static_cast<int>(if_nametoindex(config_.ends[config_.node][rail].name.data()));
+}
+
+Fd SourcePorts::open() const {
+  const IpAddress& own = config_.ends[config_.node][0].ip;
+  Fd opened = bind_any_port(config_.job.rails > 1 ? own.wildcard() : own);
+  // The upper half of the descriptors is left to what cannot do without them.
+  rlimit files{};
+  if (getrlimit(RLIMIT_NOFILE, &files) != 0 || std::cmp_greater(opened.get(), files.rlim_cur / 2))
+    return {};
   int buffer = 0;
   socklen_t size = sizeof buffer;
   // The kernel reports twice what was asked for.
@@ -54,7 +82,8 @@ std::optional<int> SourcePorts::route_mtu(int node, int rail) const {
   int mtu = 0;
   socklen_t size = sizeof mtu;
   const bool known =
-      asker && set(asker, ip_.level, ip_.unicast_card, static_cast<int>(htonl(end.card))) == 0 &&
+      asker &&
+      set(asker, ip_.level, ip_.unicast_card, static_cast<int>(htonl(card(node, rail)))) == 0 &&
       connect(asker.get(), target.get(), target.size()) == 0 &&
       getsockopt(asker.get(), ip_.level, ip_.mtu, &mtu, &size) == 0;
   return known ? std::optional(mtu) : std::nullopt;

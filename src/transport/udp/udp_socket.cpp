@@ -177,7 +177,8 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
     used += write_control(train.control.data(), SOL_UDP, UDP_SEGMENT, segment);
   // With several rails, the socket that listens is bound to no one address.
   if (end.card != 0 || config_.job.rails > 1)
-    used += write_source(&train.control[used], config_.ends[config_.node][rail].ip, end.card);
+    used += write_source(&train.control[used], config_.ends[config_.node][rail].ip,
+                         ports_.card(node, rail));
   trains_.push_back(train);
   messages_.push_back(message);
 }
@@ -206,6 +207,7 @@ void UdpSocket::send_trains(Route route) {
     // The ICMP error for an earlier datagram fails this one, though it may go to another peer.
     if (std::cmp_equal(sent, count) || read_icmp_errors(source) || sent > 0 || error == EINTR)
       continue;
+    if (error == ENODEV) ports_.find_card(route.rail);
     // Such an error may outlast its message in the queue, so only a second one is this train's own.
     if (!is_full(error) && std::exchange(retried, done) != done) continue;
     if (error != EAGAIN || !await_room(source, trains_[done])) on_refusal(trains_[done++], error);
