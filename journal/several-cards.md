@@ -53,6 +53,10 @@ With two equal cards the step took 11.8 ms, and 83 ms at 512 KiB, where MPICH wi
 A shaped card of a tenth of the speed is the hardest case, since its bucket hides an overload until it is empty. Its p50 was 19.5 to 22.2 ms
 against 21.1 to 24.1 for one card, but its p99 was 20 ms in one run and 56 to 65 in three, on the busy machine.
 
+An independent tester (a model) made jobs stand still for 24 s beside a sound card. Resends took all rails in turn, so with cards that passed only probes, or were dead, most
+were lost, and the pacer took that for an overload. A resend now takes the rail that has lost least, and losses that another rail does not share no longer reach the pacer.
+`simulate last_card` covers it.
+
 ## Flows
 
 A socket whose data has queued for over 1 ms **races**: it sends one small probe on each of eight flows. Two machines with a bond of two links

@@ -142,6 +142,10 @@ struct alignas(kCacheLine) LinkEvidence {
   struct Outward {
     Relaxed<std::uint32_t> sent;  ///< Datagrams since `losses_since`.
     Relaxed<std::uint32_t> lost;
+    /// Rounds in a row that have lost a piece, with none as large delivered in between.
+    Relaxed<int> strikes;
+    Relaxed<std::uint32_t> struck_bytes;
+    Relaxed<Time> struck_at;
     Relaxed<Time> trial_at;  ///< When a link that gets no data is next tried.
     Relaxed<Duration> trial_gap;
     Relaxed<int> trial_length;  ///< In trains of padding, or 0 if none is under way.

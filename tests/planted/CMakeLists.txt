@@ -217,4 +217,4 @@ plant(heartbeats_on_one_card CAUGHT_AS P7 SUITES failing_cards EDITS
       transport/udp/egress.cpp "rail < all.rails()" "rail < 1")
 
 plant(resend_on_the_same_card CAUGHT_AS "P[47]" SUITES failing_cards EDITS
-      transport/udp/routes.cpp "step < rails()" "false")
+      transport/udp/rail_balancer.cpp "return best" "return last")

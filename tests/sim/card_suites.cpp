@@ -144,6 +144,26 @@ void run_bonds(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   }
 }
 
+void run_last_card(std::uint64_t seed, Dice& dice, const Player& play) {
+  Scenario scenario = draw_bulk(dice, 3, 2, 32 << 10);
+  scenario.mtu = 1500;
+  scenario.rounds = 30;
+  scenario.weather.delay = 20us;
+  scenario.longest_think = 5ms;
+  scenario.has_many_paths = true;
+  scenario.rails = dice.between(2, kMaxRails);
+  const int usable = dice.between(0, scenario.rails - 1);
+  for (int rail = 0; rail < scenario.rails; ++rail) {
+    CardTrouble trouble{.node = 1, .rail = rail, .after_pieces = 2000};
+    if (seed % 2 == 0 && rail != usable) trouble.mtu = 400;
+    if (seed % 2 == 1 && rail != usable) trouble.loss = 1;
+    if (seed % 2 == 1 && rail == usable) trouble.mtu = 1400;
+    scenario.card_troubles.push_back(trouble);
+  }
+  if (const Duration length = play(scenario).length; length > 3s)
+    throw Violation("30 small steps take {} ms: {}", length / 1ms, describe(scenario));
+}
+
 void run_returning_card(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_link_bound_job(dice);
   scenario.rounds = 20;

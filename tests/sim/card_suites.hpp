@@ -17,6 +17,8 @@ void run_dead_paths(std::uint64_t seed, Dice& dice, const Player& play);
 void run_card_speeds(std::uint64_t seed, Dice& dice, const Player& play);
 /// The flows of two nodes use both links of a bond, whatever their ports hash to.
 void run_bonds(std::uint64_t seed, Dice& dice, const Player& play);
+/// Steps keep their pace on one usable card, beside others that are dead or drop all but probes.
+void run_last_card(std::uint64_t seed, Dice& dice, const Player& play);
 /// A dead card costs one slow step, and carries its share again when it returns.
 void run_returning_card(std::uint64_t seed, Dice& dice, const Player& play);
 

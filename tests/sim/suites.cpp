@@ -1064,6 +1064,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"short_queue", 400, run_short_queue},
     {"card_speeds", 200, run_card_speeds},
     {"bonds", 50, run_bonds},
+    {"last_card", 1000, run_last_card},
     {"returning_card", 100, run_returning_card},
     {"memory", 16, run_memory},
     {"moments", 8 * 3 * Fault::kTypes, run_moments},

@@ -99,8 +99,10 @@ void Connection::scout() {
   Header header{.kind = Kind::probe, .flags = kOnlyPads};
   if (trial == RailBalancer::Trial::last_padding) header.flags |= kEndsPut;
   header.feedback.set_route(routes[0]);
-  socket_.egress.send_run(peer(), header, Bytes(kZeroes).first(std::min(padding, kZeroes.size())),
-                          socket_.egress.max_payload(peer()));
+  // Equal pieces, or a short last one would pass a link that drops the others.
+  const std::size_t size = std::min(padding, kZeroes.size());
+  const std::size_t cut = std::min(size, socket_.egress.max_payload(peer()));
+  socket_.egress.send_run(peer(), header, Bytes(kZeroes).first(size / cut * cut), cut);
 }
 
 /// A full probe is only as large as a datagram that every path must take.

@@ -117,13 +117,12 @@ class Outbox {
         // Most losses are mended by one resend, which is not worth a copy.
         if (std::exchange(entry.resent, true)) entry.piece.freeze();
         path_.on_send(now);
-        const Route route = routes_.for_resend(entry.route, entry.resends);
+        const Route route = routes_.for_resend(entry.route);
         resent_bytes_ = send(lost_.front(), entry.piece,
                              Resend{resent_bytes_, route, entry.route, entry.was_overtaken});
         if (resent_bytes_ < entry.piece.payload().size()) continue;
         entry.sent = now;
         entry.route = route;
-        entry.resends += entry.resends < UINT8_MAX ? 1 : 0;
         start_travelling(entry);
       }
       lost_.pop();
@@ -159,7 +158,6 @@ class Outbox {
     bool is_repeat = false;  ///< It needs no window, and has been resent before.
     bool was_overtaken = false;
     std::uint8_t losses = 0;
-    std::uint8_t resends = 0;
 
     std::uint64_t bytes() const { return std::uint64_t{each_bytes} * piece.count; }
     bool is_ordered() const { return (piece.flags & kOrdered) != 0; }
@@ -217,7 +215,10 @@ class Outbox {
     if (std::exchange(entry.arrived, true)) return;
     const std::size_t size = entry.piece.largest();
     arrivals_ += entry.piece.count * (size <= max_payload_ ? 1 : divide_up(size, max_payload_));
-    if (entry.sent != kNever) stop_travelling(entry);
+    if (entry.sent != kNever) {
+      stop_travelling(entry);
+      routes_.on_delivery(entry.route, entry.each_bytes);
+    }
     if (entry.is_repeat)
       repeat_window_ = std::min(repeat_window_ + 1, kLeastRepeatWindow + entries_.size());
     holes_.on_arrival(size, entry.resent);
@@ -258,13 +259,13 @@ class Outbox {
 
   void on_loss(std::size_t index, Time now) {
     Entry& entry = shorten(index, 1);
-    if (entry.piece.payload().size() <= max_payload_) {
+    const bool may_be_overload = routes_.on_loss(entry.route, entry.each_bytes, entry.sent, now);
+    if (may_be_overload && entry.piece.payload().size() <= max_payload_) {
       ++losses_;
-    } else {
+    } else if (may_be_overload) {
       pacer_.on_incomplete(entry.sent);
     }
     holes_.on_loss(entry.piece.payload().size(), ++entry.losses, entry.resent, entry.sent, now);
-    routes_.on_loss(entry.route, entry.sent, now);
     if (entry.is_repeat) repeat_window_ = std::max(repeat_window_ * 7 / 8, kLeastRepeatWindow);
     entry.was_overtaken = false;
     declare_lost(index);

@@ -22,6 +22,11 @@ constexpr float kToleratedLoss = 0.03F;
 /// and another loses less by this factor.
 constexpr float kTellingLossRatio = 4;
 
+/// A link that answers probes may still drop all that is larger. It shows in so many strikes.
+constexpr int kTellingStrikes = 3;
+/// Large blocks are cut to at least this on any path that takes 1,280 bytes.
+constexpr std::uint32_t kLargePiece = 1024;
+
 /// A link that is back so soon has only given its answer after another's.
 constexpr Duration kBriefOutage = milliseconds(20);
 constexpr float kReturningShare = 0.25F;
@@ -40,14 +45,15 @@ RailBalancer::RailBalancer(Links& links, LinkEvidence& evidence, int rails, int 
 /// The shares of the links that are up, of which the largest is 1. If none is, the next best has 1.
 RailBalancer::Weights RailBalancer::weights() const {
   Weights weights = {};
-  int next_best = 0;
+  int next_best = -1;
   for (int rail = rails_ - 1; rail >= 0; --rail) {
     const LinkState state = link(rail).state();
     if (state == LinkState::up) weights[rail] = link(rail).share();
-    if (state == LinkState::slow) next_best = rail;
+    if (state == LinkState::slow && (next_best < 0 || suspicion(rail) <= suspicion(next_best)))
+      next_best = rail;
   }
   const float top = std::ranges::max(weights);
-  if (top <= 0) return weights[next_best] = 1, weights;
+  if (top <= 0) return weights[std::max(next_best, 0)] = 1, weights;
   for (float& weight : weights) weight /= top;
   return weights;
 }
@@ -82,6 +88,18 @@ int RailBalancer::preferred() const {
   const Weights all = weights();
   return static_cast<int>(std::ranges::find_if(all, [](float each) { return each >= 0.5F; }) -
                           all.begin());
+}
+
+int RailBalancer::for_resend(int last) const {
+  const Weights all = weights();
+  const auto drawbacks = [&](int rail) {
+    return std::tuple(link(rail).state() == LinkState::down, suspicion(rail), all[rail] == 0);
+  };
+  int best = (last + 1) % rails_;
+  for (int step = 2; step <= rails_; ++step) {
+    if (const int rail = (last + step) % rails_; drawbacks(rail) < drawbacks(best)) best = rail;
+  }
+  return best;
 }
 
 void RailBalancer::on_send(int rail, std::uint64_t bytes, std::uint32_t datagrams) {
@@ -131,14 +149,45 @@ void RailBalancer::judge_trial(int rail, float due, bool has_ended, Time now) {
   const bool passes = due >= Link::kLeastShare;
   if (passes && !has_ended) return;
   if (passes && own.trial_length.get() == kLongTrial) link(rail).set_share(Link::kLeastShare);
+  if (passes) own.strikes.set(0);
   const int next = passes && own.trial_length.get() == 1 ? kLongTrial : 0;
   own.trial_length.set(next);
   own.trial_left.set(next);
   own.trial_at.set(now + std::max(own.trial_gap.get(), kShortestTrialGap));
 }
 
-void RailBalancer::on_loss(int rail, Time sent, Time now) {
-  if (sent < evidence_.losses_since.get()) return;
+int RailBalancer::suspicion(int rail) const {
+  return evidence_.outward[rail].strikes.get() / kTellingStrikes;
+}
+
+void RailBalancer::on_delivery(int rail, std::uint32_t bytes) {
+  LinkEvidence::Outward& own = evidence_.outward[rail];
+  if (own.strikes.get() != 0 && bytes >= own.struck_bytes.get()) own.strikes.set(0);
+}
+
+bool RailBalancer::on_loss(int rail, std::uint32_t bytes, Time sent, Time now) {
+  if (sent >= evidence_.outward[rail].struck_at.get()) strike(rail, bytes, now);
+  if (sent >= evidence_.losses_since.get()) judge_losses(rail, now);
+  const Weights all = weights();
+  for (int other = 0; other < rails_; ++other) {
+    const Time struck_at = evidence_.outward[other].struck_at.get();
+    if (other != rail && all[other] != 0 && (struck_at == Time{} || now - struck_at > kLossMemory))
+      return false;
+  }
+  return all[rail] != 0;
+}
+
+void RailBalancer::strike(int rail, std::uint32_t bytes, Time now) {
+  LinkEvidence::Outward& own = evidence_.outward[rail];
+  own.strikes.add(1);
+  own.struck_bytes.set(std::min(bytes, kLargePiece));
+  own.struck_at.set(now);
+  if (suspicion(for_resend(rail)) >= suspicion(rail)) return;
+  link(rail).set_share(0);
+  set_shares(weights());
+}
+
+void RailBalancer::judge_losses(int rail, Time now) {
   evidence_.outward[rail].lost.add(1);
   if (evidence_.outward[rail].lost.get() < kTellingLosses) return;
   evidence_.losses_since.set(now);

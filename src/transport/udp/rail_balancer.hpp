@@ -28,13 +28,17 @@ class RailBalancer {
   int deal(std::uint64_t bytes, std::uint64_t more) const;
   /// For small datagrams: the first rail that is about as good as any.
   int preferred() const;
+  /// For a piece that `last` has lost.
+  int for_resend(int last) const;
   void on_send(int rail, std::uint64_t bytes, std::uint32_t datagrams);
   /// They have arrived, or are lost.
   void on_gone(int rail, std::uint64_t bytes) { out_[rail] -= bytes; }
 
   void on_report(const SpeedReport& report, Time now);
   /// A datagram that left at `sent` is lost, though later ones on its rail have arrived.
-  void on_loss(int rail, Time sent, Time now);
+  /// False if another rail loses nothing, so that the network is not overloaded.
+  bool on_loss(int rail, std::uint32_t bytes, Time sent, Time now);
+  void on_delivery(int rail, std::uint32_t bytes);
   /// It is still missing, though one that left much later, at `passed`, has arrived by another.
   /// True if that has taken the rail down.
   bool on_overtaken(int rail, Time sent, Time passed);
@@ -49,6 +53,9 @@ class RailBalancer {
   using Weights = std::array<float, kMaxRails>;
 
   Weights weights() const;
+  int suspicion(int rail) const;
+  void strike(int rail, std::uint32_t bytes, Time now);
+  void judge_losses(int rail, Time now);
   void judge_trial(int rail, float due, bool has_ended, Time now);
   void set_shares(const Weights& weights);
 

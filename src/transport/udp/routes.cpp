@@ -16,8 +16,6 @@ constexpr int kTellingSilentProbes = 5;
 constexpr int kTellingWins = 6;
 /// With one of two paths dead, seven tries in eight then find the other.
 constexpr int kSparesAtOnce = 3;
-/// A piece that is lost more often tries every rail, since only one that is set aside may pass it.
-constexpr int kChoosyResends = 2;
 /// An echo gives its time only to the microsecond.
 constexpr Duration kStampError = microseconds(1);
 /// A race that has had no answer on the flow in use is given up after this.
@@ -53,14 +51,6 @@ void Routes::keep_to(Route route) {
   own.flow = route.flow;
   own.partner.reset();
   own.partners_wins = own.unanswered = 0;
-}
-
-Route Routes::for_resend(Route last, int times) const {
-  for (int step = 1; step < rails(); ++step) {
-    const int rail = (last.rail + step) % rails();
-    if (times >= kChoosyResends || balancer_.carries(rail)) return on_rail(rail);
-  }
-  return on_rail(last.rail);
 }
 
 Route Routes::next_spare(int rail) {

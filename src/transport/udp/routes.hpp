@@ -62,8 +62,9 @@ class Routes {
   Route for_pieces(std::uint64_t bytes, std::uint64_t more, Time now) {
     return has_one_route() ? on_rail(0) : deal(bytes, more, now);
   }
-  /// For a piece that has been resent so many `times` before, and is now lost on `last`.
-  Route for_resend(Route last, int times) const;
+  Route for_resend(Route lost_on) const {
+    return on_rail(rails() == 1 ? 0 : balancer_.for_resend(lost_on.rail));
+  }
   /// For an acknowledgment of what came by `echoed`.
   Route for_ack(Route echoed) const {
     return on_rail(balancer_.carries(echoed.rail) ? echoed.rail : balancer_.preferred());
@@ -86,8 +87,12 @@ class Routes {
   void on_report(const SpeedReport& report, Time now) { balancer_.on_report(report, now); }
   void on_echo(const Echo& echo, Duration round_trip, Time now);
   /// A piece that left at `sent` is lost, though later ones on its route have arrived.
-  void on_loss(Route route, Time sent, Time now) {
-    if (rails() != 1) balancer_.on_loss(route.rail, sent, now);
+  /// False if its rail alone is to blame.
+  bool on_loss(Route route, std::uint32_t bytes, Time sent, Time now) {
+    return rails() == 1 || balancer_.on_loss(route.rail, bytes, sent, now);
+  }
+  void on_delivery(Route route, std::uint32_t bytes) {
+    if (rails() != 1) balancer_.on_delivery(route.rail, bytes);
   }
   /// How far a datagram on `other` may overtake a piece on `route`, before that is sent again.
   Duration patience(Route route, Route other, Duration round_trip) const;
