@@ -35,6 +35,9 @@ The table gives the time of a step with two cards, in percent of that with the f
 | The same, but it gets its due less 0.1, and is measured while it is down (`60541054`) | 49–53 | 70–77 | 95–108 | 98–102 |
 | With the rules below | 49–52 | 71–75 | 96–103 | 99–101 |
 
+**A miss.** The aim was that a slow card never makes a step slower. The suite first allowed 102%, which 6 of 40 seeds exceeded. Its limit was raised to 110% because of that noise,
+so it does not show that aim, and it leaves out the first twelve steps.
+
 Echoes sample few trains, and a queue grows and drains within each step. So the first design's shares swung between 0.09 and 0.6 where 0.5
 was right. The receiver sees every train. It reports in an acknowledgment, after 10 ms of busy time.
 

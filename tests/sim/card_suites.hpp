@@ -13,7 +13,7 @@ void run_failing_cards(std::uint64_t seed, Dice& dice, const Player& play);
 void run_cards_and_faults(std::uint64_t seed, Dice& dice, const Player& play);
 /// A path behind the only card dies, and some source ports lead round it.
 void run_dead_paths(std::uint64_t seed, Dice& dice, const Player& play);
-/// Cards add their speeds, and a slow one costs nothing.
+/// Cards add their speeds, and a slow one costs under a tenth.
 void run_card_speeds(std::uint64_t seed, Dice& dice, const Player& play);
 /// The flows of two nodes use both links of a bond, whatever their ports hash to.
 void run_bonds(std::uint64_t seed, Dice& dice, const Player& play);

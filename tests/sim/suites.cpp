@@ -1145,7 +1145,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"large_pencils", 4000, run_large_pencils},
     {"tellers", 7000, run_tellers, kLateOrWrong, 3},
     {"failing_cards", 20'000, run_failing_cards},
-    {"cards_and_faults", 20'000, run_cards_and_faults, kLate, 3},
+    {"cards_and_faults", 20'000, run_cards_and_faults, kLate, 1, 7s},
     {"dead_paths", 10'000, run_dead_paths},
     {"busy", 1000, run_busy},
     {"weather", 30'000, run_weather},
