@@ -20,8 +20,8 @@ bool carries_a_job(const Interface& interface, const Settings& settings) {
   return interface.mtu >= std::max(settings.mtu, kSmallestMtu);
 }
 
-Finding check_mtu(const Interface& interface, const Settings& settings) {
-  Finding finding{"MTU", fmt::format("{} on {}", interface.mtu, interface.name)};
+Checkup check_mtu(const Interface& interface, const Settings& settings) {
+  Checkup finding{"MTU", fmt::format("{} on {}", interface.mtu, interface.name)};
   if (interface.mtu < kSmallestMtu) {
     finding.fix = fmt::format("ip link set {} mtu {}, or name another interface with --interface",
                               interface.name, kSmallestMtu);
@@ -35,7 +35,7 @@ Finding check_mtu(const Interface& interface, const Settings& settings) {
   return finding;
 }
 
-Finding check_device_offload(const Interface& card) {
+Checkup check_device_offload(const Interface& card) {
   std::vector<std::string> states;
   std::string fix;
   for (const auto& [name, command] : {std::pair{"tx", ETHTOOL_GTXCSUM}, {"gro", ETHTOOL_GGRO}}) {
@@ -51,7 +51,7 @@ Finding check_device_offload(const Interface& card) {
 
 /// Many cards pick a receive queue for UDP by the addresses alone. One core then takes all that a
 /// peer sends, whatever the number of lanes.
-Finding check_hashing(const std::string& device, bool is_v6) {
+Checkup check_hashing(const std::string& device, bool is_v6) {
   constexpr std::uint64_t kBothPorts = RXH_L4_B_0_1 | RXH_L4_B_2_3;
   ethtool_rxnfc hashing{};
   hashing.cmd = ETHTOOL_GRXFH;
@@ -65,7 +65,7 @@ Finding check_hashing(const std::string& device, bool is_v6) {
 }
 
 /// Each card needs an entry for each other node of its subnet, and a full table refuses datagrams.
-Finding check_neighbours(bool is_v6, int cards) {
+Checkup check_neighbours(bool is_v6, int cards) {
   constexpr int kForOtherUses = 128;
   const char* family = is_v6 ? "ipv6" : "ipv4";
   const std::string setting = fmt::format("net.{}.neigh.default.gc_thresh", family);
@@ -73,7 +73,7 @@ Finding check_neighbours(bool is_v6, int cards) {
   if (!(std::ifstream(fmt::format("/proc/sys/net/{}/neigh/default/gc_thresh3", family)) >> entries))
     return {"neighbour table", setting + "3 is not visible from this network namespace"};
   const int nodes = std::max(entries - kForOtherUses, 0) / cards;
-  Finding finding{"neighbour table",
+  Checkup finding{"neighbour table",
                   fmt::format("{} entries, enough for {} nodes on a subnet", entries, nodes)};
   if (nodes < kMaxNodes) {
     finding.fix = fmt::format("for larger jobs: sysctl -w {0}2={1} {0}3={2}", setting,
@@ -83,8 +83,8 @@ Finding check_neighbours(bool is_v6, int cards) {
 }
 
 /// By default Linux answers ARP for any of its addresses on any card, so peers may send all to one.
-Finding check_shared_subnet(const Interface& card) {
-  Finding finding{"shared subnet", card.name + " has another card on its subnet"};
+Checkup check_shared_subnet(const Interface& card) {
+  Checkup finding{"shared subnet", card.name + " has another card on its subnet"};
   if (card.has_strict_rp_filter)
     finding.fix += fmt::format(" net.ipv4.conf.{}.rp_filter=2", card.name);
   if (ipv4_setting(card.name, "arp_ignore") == 0)
@@ -102,8 +102,8 @@ std::vector<Interface> offered_cards(const Settings& settings) {
   return cards;
 }
 
-Finding describe_card(const Interface& card) {
-  Finding finding{"interface", describe_interfaces({card}) + " between machines"};
+Checkup describe_card(const Interface& card) {
+  Checkup finding{"interface", describe_interfaces({card}) + " between machines"};
   if (!card.has_carrier) {
     finding.state += ", without a link";
     finding.fix = fmt::format("ip link set {} up, and check its cable", card.name);
@@ -115,8 +115,8 @@ Finding describe_card(const Interface& card) {
 
 }  // namespace
 
-std::vector<Finding> check_cards(const Settings& settings) {
-  std::vector<Finding> findings;
+std::vector<Checkup> check_cards(const Settings& settings) {
+  std::vector<Checkup> findings;
   std::vector<Interface> cards;
   try {
     cards = offered_cards(settings);

@@ -20,7 +20,7 @@ std::optional<int> given_nodes(const LaunchOptions& options) {
 }
 
 /// Empty if the job stays on this machine.
-HostList hosts_of(const Allocation& allocation, LaunchOptions& options) {
+HostList hosts_of(const SlurmAllocation& allocation, LaunchOptions& options) {
   const auto count = std::ssize(allocation.hosts);
   const auto nodes = given_nodes(options);
   const auto wanted = nodes ? *nodes + options.restarts.spare_nodes : count;

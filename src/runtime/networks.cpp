@@ -29,11 +29,13 @@ bool overlap_in(const Network& one, const Network& other, auto field) {
 }
 
 /// Removes the first card that `fits` from every offer, unless some offer has none.
-std::optional<Network> draw(std::vector<Offer>& offers, const auto& fits) {
-  const auto has_one = [&](const Offer& offer) { return std::ranges::any_of(offer.cards, fits); };
+std::optional<Network> draw(std::vector<CardOffer>& offers, const auto& fits) {
+  const auto has_one = [&](const CardOffer& offer) {
+    return std::ranges::any_of(offer.cards, fits);
+  };
   if (!std::ranges::all_of(offers, has_one)) return std::nullopt;
   Network network;
-  for (Offer& offer : offers) {
+  for (CardOffer& offer : offers) {
     const auto card = std::ranges::find_if(offer.cards, fits);
     network.cards.push_back(*card);
     network.is_routed |= subnet_of(*card) != subnet_of(network.cards.front());
@@ -43,7 +45,7 @@ std::optional<Network> draw(std::vector<Offer>& offers, const auto& fits) {
 }
 
 /// Pairs cards by their subnets, and in a subnet with several by their speeds.
-std::vector<Network> draw_subnets(std::vector<Offer>& offers) {
+std::vector<Network> draw_subnets(std::vector<CardOffer>& offers) {
   std::vector<Network> networks;
   for (const Card& model : std::vector(offers.front().cards)) {
     const auto fits = [&](const Card& card) { return subnet_of(card) == subnet_of(model); };
@@ -53,7 +55,7 @@ std::vector<Network> draw_subnets(std::vector<Offer>& offers) {
 }
 
 /// Pairs cards by their places in the offers.
-std::vector<Network> draw_in_order(std::vector<Offer> offers, bool prefers_v6) {
+std::vector<Network> draw_in_order(std::vector<CardOffer> offers, bool prefers_v6) {
   std::vector<Network> networks;
   for (const bool wants_v6 : {prefers_v6, !prefers_v6}) {
     const auto fits = [&](const Card& card) { return card.ip.is_v6() == wants_v6; };
@@ -63,7 +65,7 @@ std::vector<Network> draw_in_order(std::vector<Offer> offers, bool prefers_v6) {
 }
 
 /// Every machine may have the same address on a network of its own, as on docker0.
-bool repeats_an_address(const Network& network, const std::vector<Offer>& offers) {
+bool repeats_an_address(const Network& network, const std::vector<CardOffer>& offers) {
   std::map<IpAddress, std::uint64_t> hosts;
   for (std::size_t node = 0; node < offers.size(); ++node) {
     const std::uint64_t host = offers[node].host;
@@ -72,9 +74,9 @@ bool repeats_an_address(const Network& network, const std::vector<Offer>& offers
   return false;
 }
 
-[[noreturn]] void refuse_families(const std::vector<Offer>& offers) {
+[[noreturn]] void refuse_families(const std::vector<CardOffer>& offers) {
   const auto first_with_only = [&](bool v6) {
-    const auto has_only = [&](const Offer& offer) {
+    const auto has_only = [&](const CardOffer& offer) {
       return std::ranges::all_of(offer.cards,
                                  [&](const Card& card) { return card.ip.is_v6() == v6; });
     };
@@ -122,23 +124,23 @@ int Network::megabits() const { return std::ranges::min(cards, {}, &Card::megabi
 
 int Network::mtu() const { return std::ranges::min(cards, {}, &Card::mtu).mtu; }
 
-NetworkChoice::NetworkChoice(const std::vector<Offer>& offers)
-    : is_named_(std::ranges::any_of(offers, &Offer::is_named)), least_mtu_(kSmallestMtu) {
-  for (const Offer& offer : offers) least_mtu_ = std::max(least_mtu_, offer.wanted_mtu);
+NetworkChoice::NetworkChoice(const std::vector<CardOffer>& offers)
+    : is_named_(std::ranges::any_of(offers, &CardOffer::is_named)), least_mtu_(kSmallestMtu) {
+  for (const CardOffer& offer : offers) least_mtu_ = std::max(least_mtu_, offer.wanted_mtu);
   const bool prefers_v6 = offers.front().cards.front().ip.is_v6();
   const std::vector<Network> in_order = draw_in_order(offers, prefers_v6);
   if (in_order.empty()) refuse_families(offers);
   const Network& likeliest = in_order.front();
 
-  std::vector<Offer> rest = offers;
-  for (Offer& offer : rest) {
+  std::vector<CardOffer> rest = offers;
+  for (CardOffer& offer : rest) {
     // Which card of a subnet reached the rendezvous may differ by node, but their names do not.
     const auto order = [](const Card& card) { return std::pair(-card.megabits, card.name); };
     if (!offer.is_named) std::ranges::stable_sort(offer.cards, {}, order);
   }
   candidates_ = draw_subnets(rest);
   std::erase_if(candidates_, [&](const Network& each) { return repeats_an_address(each, offers); });
-  if (std::ranges::all_of(offers, &Offer::is_named))
+  if (std::ranges::all_of(offers, &CardOffer::is_named))
     std::ranges::move(draw_in_order(rest, prefers_v6), std::back_inserter(candidates_));
 
   if (is_named_) {

@@ -22,7 +22,7 @@ struct Card {
   int hardware = 0;  ///< See Interface.
 };
 
-struct Offer {
+struct CardOffer {
   std::uint64_t host = 0;   ///< Nodes of one host have the same addresses.
   bool is_named = false;    ///< By --interface.
   int wanted_mtu = 0;       ///< By --mtu.
@@ -46,7 +46,7 @@ using NetworkSet = std::bitset<kMostNetworks>;
 class NetworkChoice {
  public:
   /// Throws Error(Code::startup) if the nodes have no family of addresses in common.
-  explicit NetworkChoice(const std::vector<Offer>& offers);
+  explicit NetworkChoice(const std::vector<CardOffer>& offers);
 
   const std::vector<Network>& candidates() const { return candidates_; }
   /// Whether the choice depends on which candidates join all nodes.

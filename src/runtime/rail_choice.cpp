@@ -48,7 +48,7 @@ RailChoice choose_rails(Bootstrap& bootstrap, const Settings& settings, const To
   });
 
   RailChoice result;
-  std::vector<Offer> offers;
+  std::vector<CardOffer> offers;
   std::vector<std::uint16_t> ports;
   for (const int leader : topology.leaders) {
     Bytes bytes = std::as_bytes(std::span(offered[leader]));

@@ -5,14 +5,14 @@
 namespace landfall::sim {
 namespace {
 
-using Kind = Card::Event::Kind;
+using Kind = FabricCard::Event::Kind;
 
 /// A card tries a cut link again after twice as long each time, but at least this often.
 constexpr Duration kLongestRetry = 500ms;
 
 }  // namespace
 
-std::span<const Card::Event> Fabric::Port::poll() {
+std::span<const FabricCard::Event> Fabric::Port::poll() {
   polled_.clear();
   for (int most = fabric_.stage_.dice.one_of({1, 8, 64}); most > 0 && has_events(); --most) {
     const Event& event = polled_.emplace_back(events_.front());
@@ -49,7 +49,7 @@ Duration Fabric::draw_delay() {
   return stage_.dice.chance(weather.reorder) ? stage_.dice.up_to(weather.jitter) / 2 : Duration{};
 }
 
-bool Fabric::post(Port& source, const Card::Write& write) {
+bool Fabric::post(Port& source, const FabricCard::Write& write) {
   Dice& dice = stage_.dice;
   const Time connected_at =
       source.connected_at_.try_emplace(write.peer, stage_.now() + dice.up_to(2ms)).first->second;
@@ -77,7 +77,7 @@ bool Fabric::post(Port& source, const Card::Write& write) {
 
 void Fabric::depart(const Transfer& transfer) {
   Port& source = *transfer.source;
-  const Card::Write& write = transfer.write;
+  const FabricCard::Write& write = transfer.write;
   // Later writes wait for the same try as the first that was lost.
   Time& retry_at = source.retry_at_[write.peer];
   if (const Fault* cut = network_.find_fabric_cut(source.node_, write.peer)) {
@@ -97,7 +97,7 @@ void Fabric::depart(const Transfer& transfer) {
 
 void Fabric::complete(const Transfer& transfer) {
   Port& source = *transfer.source;
-  const Card::Write& write = transfer.write;
+  const FabricCard::Write& write = transfer.write;
   if (std::memcmp(transfer.bytes.data(), &source.memory()[write.from], write.bytes) != 0)
     throw Violation("rings: node {} has changed what its card had yet to read", source.node_);
   source.report({Kind::sent, write.peer, write.label});

@@ -17,7 +17,7 @@ class Fabric final : Actor {
  public:
   Fabric(Stage& stage, Network& network) : Actor(kUnharmed), stage_(stage), network_(network) {}
 
-  class Port final : public Card {
+  class Port final : public FabricCard {
    public:
     Port(Fabric& fabric, int node, int lane, std::size_t bytes, std::function<void()> on_event)
         : fabric_(fabric),
@@ -61,7 +61,7 @@ class Fabric final : Actor {
   struct Transfer {
     Port* source;
     Port* target;
-    Card::Write write;
+    FabricCard::Write write;
     Packet bytes;
     Time posted;
   };
@@ -70,7 +70,7 @@ class Fabric final : Actor {
   void after(Duration time, std::function<void()> deed);
   Duration draw_delay();
 
-  bool post(Port& source, const Card::Write& write);
+  bool post(Port& source, const FabricCard::Write& write);
   void depart(const Transfer& transfer);
   static void complete(const Transfer& transfer);
   void land(const Transfer& transfer);

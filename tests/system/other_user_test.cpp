@@ -29,8 +29,9 @@ class GreetsFirst final : public Bootstrap {
   int rank() const override { return launcher_->rank(); }
   int size() const override { return launcher_->size(); }
   std::vector<std::string> allgather(std::string_view mine) override {
-    if (mine.size() == 1 + sizeof(Announcement) && mine.starts_with('=')) {
-      Bytes bytes = std::as_bytes(std::span(mine.substr(1)));
+    constexpr std::size_t kMarkAndPort = 1 + sizeof(std::uint16_t);
+    if (mine.size() == kMarkAndPort + sizeof(Announcement) && mine.starts_with('=')) {
+      Bytes bytes = std::as_bytes(std::span(mine.substr(kMarkAndPort)));
       greet(take<Announcement>(bytes).value().listener);
     }
     return launcher_->allgather(mine);

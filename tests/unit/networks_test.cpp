@@ -13,7 +13,7 @@ class Networks : public testing::Test {
  protected:
   /// Gives every node a card. "{0}" stands for its number, from 1.
   void add(const char* name, const char* address, int megabits = 0, int mtu = 1500) {
-    for (Offer& offer : offers_) {
+    for (CardOffer& offer : offers_) {
       const IpAddress ip = IpAddress::parse(fmt::format(fmt::runtime(address), offer.host)).value();
       offer.cards.emplace_back(Interface{.name = fmt::format(fmt::runtime(name), offer.host),
                                          .address = ip,
@@ -25,7 +25,7 @@ class Networks : public testing::Test {
   }
 
   void name_all() {
-    for (Offer& offer : offers_) offer.is_named = true;
+    for (CardOffer& offer : offers_) offer.is_named = true;
   }
 
   /// Node 0's cards, if those whose names begin with a letter of `dead` join nothing.
@@ -42,7 +42,7 @@ class Networks : public testing::Test {
     return names;
   }
 
-  std::vector<Offer> offers_ = {{1, false, 0, {}}, {2, false, 0, {}}, {3, false, 0, {}}};
+  std::vector<CardOffer> offers_ = {{1, false, 0, {}}, {2, false, 0, {}}, {3, false, 0, {}}};
   std::string description_;
 };
 

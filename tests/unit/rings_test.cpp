@@ -16,7 +16,7 @@ constexpr std::uint64_t kCredit = 256 << 10;
 constexpr std::array<std::byte, 3968> kPayload = {};
 
 /// Keeps its writes until the test moves them.
-struct HeldCard final : Card {
+struct HeldCard final : FabricCard {
   explicit HeldCard(std::size_t size) : bytes(size) {}
 
   std::span<std::byte> memory() override { return bytes; }
@@ -49,15 +49,15 @@ struct End {
     rings.send({}, now);
     return numbers;
   }
-  void land(const Card::Write& write, End& target) {
+  void land(const FabricCard::Write& write, End& target) {
     std::memcpy(&target.card.bytes[write.to], &card.bytes[write.from], write.bytes);
     target.card.events.push_back({.label = write.label});
   }
-  void complete(const Card::Write& write) {
-    card.events.push_back({Card::Event::Kind::sent, write.peer, write.label});
+  void complete(const FabricCard::Write& write) {
+    card.events.push_back({FabricCard::Event::Kind::sent, write.peer, write.label});
   }
   void deliver_all(End& target) {
-    for (const Card::Write& write : std::exchange(card.writes, {})) {
+    for (const FabricCard::Write& write : std::exchange(card.writes, {})) {
       land(write, target);
       complete(write);
     }
@@ -107,7 +107,7 @@ TEST_F(RingsTest, ReturnNothingBeyondAFrameThatHasYetToLand) {
   EXPECT_THAT(reader_.card.writes, IsEmpty());
 
   writer_.land(writes[0], reader_);
-  for (const Card::Write& write : writes) writer_.complete(write);
+  for (const FabricCard::Write& write : writes) writer_.complete(write);
   EXPECT_THAT(drain(), ElementsAre(0, 4));
 }
 
@@ -150,7 +150,7 @@ TEST_F(RingsTest, OfferARefusedWriteEverMoreRarely) {
 
 TEST_F(RingsTest, WriteNothingMoreAfterAFailure) {
   send(1);
-  writer_.card.events.push_back({Card::Event::Kind::failed, 1, 0, "no route"});
+  writer_.card.events.push_back({FabricCard::Event::Kind::failed, 1, 0, "no route"});
   writer_.pass();
   send(1);
   EXPECT_EQ(writer_.card.offers, 1);

@@ -36,8 +36,8 @@ Carrier::Carrier(const std::string& command, std::string host, const rlimit& lim
   Pipe output;
   Pipe errors;
   input_ = Sink(std::move(input.in));
-  output_ = Source(std::move(output.out));
-  errors_ = Source(std::move(errors.out));
+  output_ = PipeSource(std::move(output.out));
+  errors_ = PipeSource(std::move(errors.out));
   input_.put(line_that_starts_a_deputy());
   const std::string script = fmt::format("exec {} {} sh", command, quote_for_shell(host_));
   pid_ = checked(::fork(), "start a process for each host");

@@ -44,8 +44,8 @@ class Carrier {
   std::string host_;
   pid_t pid_ = 0;
   std::optional<int> status_;
-  Source output_;
-  Source errors_;
+  PipeSource output_;
+  PipeSource errors_;
   std::string unread_;
   bool is_drained_ = false;  ///< Nothing was left to read after the process had ended.
 

@@ -78,7 +78,7 @@ class Deputy {
   }
 
   void wait() const {
-    const auto if_wanted = [&](const Source& source) {
+    const auto if_wanted = [&](const PipeSource& source) {
       return to_head_.is_behind() ? -1 : source.fd();
     };
     auto watched = std::to_array<pollfd>({{signals_.fd(), POLLIN, 0},
@@ -131,7 +131,7 @@ class Deputy {
     send(Kind::refusal, error.what());
   }
 
-  void take_order(Order order) {
+  void take_order(HostOrder order) {
     order_ = std::move(order);
     for (const std::string& entry : order_.environment) {
       const std::size_t mark = entry.find('=');
@@ -174,9 +174,9 @@ class Deputy {
     launcher_ = checked(::fork(), "start a process");
     if (launcher_ != 0) {
       if (!file) input_ = Sink(std::move(input.in));
-      output_ = Source(std::move(output.out));
-      errors_ = Source(std::move(errors.out));
-      notes_ = Source(std::move(notes.out));
+      output_ = PipeSource(std::move(output.out));
+      errors_ = PipeSource(std::move(errors.out));
+      notes_ = PipeSource(std::move(notes.out));
       return;
     }
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -235,7 +235,7 @@ class Deputy {
   }
 
   SignalSource signals_{SIGHUP};
-  Source from_head_{copy_of(STDIN_FILENO)};
+  PipeSource from_head_{copy_of(STDIN_FILENO)};
   Sink to_head_{copy_of(STDOUT_FILENO)};
   std::string unread_;
   AwakeClock clock_;
@@ -245,7 +245,7 @@ class Deputy {
   bool head_is_away_ = false;
   std::optional<Duration> orphaned_at_;
 
-  Order order_;
+  HostOrder order_;
   std::optional<Settings> settings_;
   std::string own_name_;
   Fd port_;
@@ -259,9 +259,9 @@ class Deputy {
   bool has_ended_ = false;
   Sink input_;
   bool awaits_input_ = false;
-  Source output_;
-  Source errors_;
-  Source notes_;
+  PipeSource output_;
+  PipeSource errors_;
+  PipeSource notes_;
 };
 
 }  // namespace

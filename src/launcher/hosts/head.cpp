@@ -58,9 +58,9 @@ std::string without_user(const std::string& host) { return host.substr(host.rfin
 bool is_loopback(const std::string& host) { return means_loopback(without_user(host)); }
 
 /// All but the host's own part. It takes the token out of the environment, which carriers inherit.
-Order make_order(const Launch& launch, const HostPlan& plan) {
+HostOrder make_order(const Launch& launch, const HostPlan& plan) {
   checked(::sodium_init(), "draw random numbers");
-  Order order;
+  HostOrder order;
   if (!is_loopback(plan.hosts.front()) || std::ranges::all_of(plan.hosts, is_loopback))
     order.first_host = without_user(plan.hosts.front());
   order.nodes = launch.layout.nodes();
@@ -369,7 +369,7 @@ class Head {
 
   const HostPlan& plan_;
   Settings settings_ = settings_from_environment();
-  Order order_;
+  HostOrder order_;
   SharedInput input_;
   Endings endings_;
   std::deque<Host> hosts_;

@@ -33,9 +33,9 @@ ssize_t read_more(int fd, std::string& bytes) {
   return count;
 }
 
-Source::Source(Fd fd) : fd_(without_waiting(std::move(fd))) {}
+PipeSource::PipeSource(Fd fd) : fd_(without_waiting(std::move(fd))) {}
 
-std::string Source::take() {
+std::string PipeSource::take() {
   std::string bytes;
   if (!fd_) return bytes;
   const ssize_t count = read_more(fd(), bytes);
@@ -43,7 +43,7 @@ std::string Source::take() {
   return bytes;
 }
 
-std::vector<std::string> Source::take_lines() {
+std::vector<std::string> PipeSource::take_lines() {
   std::vector<std::string> lines;
   for (const char letter : take()) {
     if (letter == '\n') {

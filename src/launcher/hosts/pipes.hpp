@@ -20,10 +20,10 @@ struct Pipe {
 ssize_t read_more(int fd, std::string& bytes);
 
 /// Reads a descriptor without waiting.
-class Source {
+class PipeSource {
  public:
-  Source() = default;
-  explicit Source(Fd fd);
+  PipeSource() = default;
+  explicit PipeSource(Fd fd);
 
   /// Negative after the end.
   int fd() const { return fd_.get(); }

@@ -44,14 +44,14 @@ std::optional<Frame> take_frame(std::string& bytes) {
   return frame;
 }
 
-std::string encode(const Order& order) {
+std::string encode(const HostOrder& order) {
   return pack({order.first_host, std::to_string(order.node), std::to_string(order.nodes),
                order.ranks_per_node, std::to_string(order.port), order.run_id, order.token,
                order.folder, pack(order.words), pack(order.environment), order.input_path,
                order.input_identity, order.wants_terminal ? "terminal" : ""});
 }
 
-Order decode_order(std::string_view bytes) {
+HostOrder decode_order(std::string_view bytes) {
   const Fields fields = unpack(bytes);
   std::size_t taken = 0;
   const auto next = [&] { return fields.at(taken++); };

@@ -25,7 +25,7 @@ struct Frame {
   enum class Kind : char {
     beat = 'b',  ///< Both ways.
     // From the head.
-    order = 'O',   ///< An Order. The deputy answers `ready`, `port_taken` or `refusal`.
+    order = 'O',   ///< A HostOrder. The deputy answers `ready`, `port_taken` or `refusal`.
     port = 'P',    ///< Another rendezvous port to try, with the same answers.
     start = 'S',   ///< The rendezvous.
     signal = 'K',  ///< Its number.
@@ -54,7 +54,7 @@ std::string encode(const Frame& frame);
 std::optional<Frame> take_frame(std::string& bytes);
 
 /// All that a deputy needs to start its launcher.
-struct Order {
+struct HostOrder {
   std::string first_host;  ///< Its name in the list, unless the others cannot use that.
   int node = 0;
   int nodes = 0;
@@ -70,8 +70,8 @@ struct Order {
   bool wants_terminal = false;  ///< For the standard output, so that ranks write it by lines.
 };
 
-std::string encode(const Order& order);
-Order decode_order(std::string_view bytes);
+std::string encode(const HostOrder& order);
+HostOrder decode_order(std::string_view bytes);
 
 /// Equal on all machines that see one regular file, and empty for any other kind.
 std::string identify_file(int fd);

@@ -35,10 +35,10 @@ void set_slots(HostList& hosts, std::string_view counts) {
 
 bool is_in_allocation() { return environment_value(kHostsVariable).has_value(); }
 
-std::optional<Allocation> find_allocation() try {
+std::optional<SlurmAllocation> find_allocation() try {
   const auto names = environment_value(kHostsVariable);
   if (!names || is_task_of_a_step()) return std::nullopt;
-  Allocation allocation{parse_hosts(*names), environment_value("SLURMD_NODENAME").has_value()};
+  SlurmAllocation allocation{parse_hosts(*names), environment_value("SLURMD_NODENAME").has_value()};
   const auto counts = environment_value("SLURM_TASKS_PER_NODE");
   if (counts && (environment_value("SLURM_NTASKS") || environment_value("SLURM_NTASKS_PER_NODE")))
     set_slots(allocation.hosts, *counts);

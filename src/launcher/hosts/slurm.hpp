@@ -15,7 +15,7 @@ inline constexpr const char* kSrunOnOneHost =
     "srun --quiet --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --mpi=none "
     "--cpu-bind=none --export=ALL --nodelist";
 
-struct Allocation {
+struct SlurmAllocation {
   HostList hosts;  ///< Their slots are the tasks that the user asked for, or else 1.
   bool has_this_machine = false;
 };
@@ -24,6 +24,6 @@ bool is_in_allocation();
 
 /// The Slurm allocation of a batch script or of salloc. A task of a job step has none, since each
 /// task would start launchers everywhere.
-std::optional<Allocation> find_allocation();
+std::optional<SlurmAllocation> find_allocation();
 
 }  // namespace landfall

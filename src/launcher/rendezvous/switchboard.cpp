@@ -26,7 +26,7 @@ tcp::endpoint to_asio(const SocketAddress& address) {
 class Switchboard::State : public std::enable_shared_from_this<State> {
  public:
   State(EventLoop& loop, std::string_view token, Badge own)
-      : gate(std::make_shared<Gate>(token, std::move(own))), resolver_(loop.context()) {}
+      : gate(std::make_shared<Admission>(token, std::move(own))), resolver_(loop.context()) {}
 
   /// Returns why it cannot.
   std::error_code listen(const SocketAddress& address) try {
@@ -77,7 +77,7 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
     return last_found_;
   }
 
-  std::shared_ptr<Gate> gate;
+  std::shared_ptr<Admission> gate;
   asio::ssl::context tls = make_tls_context();
   bool has_vacancy = false;
   std::list<tcp::acceptor> acceptors;

@@ -57,8 +57,8 @@ inline void use_small_segments(tcp::socket& socket, bool is_v6) {
 }
 
 /// Decides who is let in. All connections of a launcher share one.
-struct Gate {
-  Gate(std::string_view token, Badge badge) : point(token), own(std::move(badge)) {}
+struct Admission {
+  Admission(std::string_view token, Badge badge) : point(token), own(std::move(badge)) {}
 
   bool admits(const Badge& other) {
     if (other.run == own.run) return true;
@@ -80,7 +80,7 @@ struct Gate {
 /// Pending operations share it with its TlsConnection.
 class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
  public:
-  Socket(tcp::socket socket, asio::ssl::context& context, std::shared_ptr<Gate> gate)
+  Socket(tcp::socket socket, asio::ssl::context& context, std::shared_ptr<Admission> gate)
       : gate_(std::move(gate)), tls_(std::move(socket), context), turn_(tls_.get_executor()) {}
 
   /// Only the first call counts.
@@ -288,7 +288,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
                       });
   }
 
-  std::shared_ptr<Gate> gate_;
+  std::shared_ptr<Admission> gate_;
   std::optional<KeyExchange> exchange_;
   std::string greeting_;
   ConnectionKey key_{};

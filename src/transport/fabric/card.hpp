@@ -11,7 +11,7 @@ namespace landfall {
 ///
 /// Writes land in any order, and also while the target's engine is stopped. A card that resends may
 /// store a write's bytes again at any later time, over whatever lies there by then.
-class Card {
+class FabricCard {
  public:
   struct Write {
     int peer = 0;
@@ -34,10 +34,10 @@ class Card {
     std::string_view reason = {};  ///< Of a failure.
   };
 
-  Card() = default;
-  Card(const Card&) = delete;
-  Card& operator=(const Card&) = delete;
-  virtual ~Card() = default;
+  FabricCard() = default;
+  FabricCard(const FabricCard&) = delete;
+  FabricCard& operator=(const FabricCard&) = delete;
+  virtual ~FabricCard() = default;
 
   /// All that the card can touch. It belongs to the engine, and no rank sees it.
   virtual std::span<std::byte> memory() = 0;

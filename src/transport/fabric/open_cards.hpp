@@ -8,7 +8,7 @@
 namespace landfall {
 
 /// A card that a real thread can sleep on.
-class SystemCard : public Card {
+class SystemCard : public FabricCard {
  public:
   /// Must precede each sleep. False if the card may have events already, and must be polled first.
   virtual bool prepare_to_sleep() = 0;

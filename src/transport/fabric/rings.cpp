@@ -20,7 +20,7 @@ constexpr Duration kLongestRetry = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Rings::Rings(Card& card, const RingLayout& layout, int self, std::uint64_t credit_bytes)
+Rings::Rings(FabricCard& card, const RingLayout& layout, int self, std::uint64_t credit_bytes)
     : card_(card),
       layout_(layout),
       self_(self),
@@ -40,7 +40,7 @@ Rings::Link& Rings::touch(int peer) {
 
 std::span<const Bytes> Rings::receive(Time now) {
   if (arrivals_.empty()) {
-    for (const Card::Event& event : card_.poll()) on_event(event, now);
+    for (const FabricCard::Event& event : card_.poll()) on_event(event, now);
   }
   received_.clear();
   for (std::span room(inlet_); !arrivals_.empty() && room.size() >= RingLayout::kLargestFrame;)
@@ -48,8 +48,8 @@ std::span<const Bytes> Rings::receive(Time now) {
   return received_;
 }
 
-void Rings::on_event(const Card::Event& event, Time now) {
-  using enum Card::Event::Kind;
+void Rings::on_event(const FabricCard::Event& event, Time now) {
+  using enum FabricCard::Event::Kind;
   const Label label(event.label);
   const int peer = event.kind == arrived ? label.sender() : event.peer;
   if (peer >= layout_.nodes() || peer == self_) return;
@@ -131,7 +131,7 @@ bool Rings::write_frame(Link& link, Time now) {
   return is_taken;
 }
 
-bool Rings::write(Link& link, const Card::Write& write, Time now) {
+bool Rings::write(Link& link, const FabricCard::Write& write, Time now) {
   if (link.has_failed || link.unsent_writes == kMostUnsentWrites || now < link.retry_at)
     return false;
   if (!card_.write(write)) {

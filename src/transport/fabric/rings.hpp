@@ -22,7 +22,7 @@ class Rings {
 
   /// The card's memory has the size that `layout` asks for. `credit_bytes` is about the most that
   /// the protocol has on its way to one peer.
-  Rings(Card& card, const RingLayout& layout, int self, std::uint64_t credit_bytes);
+  Rings(FabricCard& card, const RingLayout& layout, int self, std::uint64_t credit_bytes);
 
   int mtu() const { return layout_.mtu(); }
 
@@ -51,14 +51,14 @@ class Rings {
 
   /// The next send() looks at it.
   Link& touch(int peer);
-  void on_event(const Card::Event& event, Time now);
+  void on_event(const FabricCard::Event& event, Time now);
   /// Returns how much of `room` the frame has taken.
   std::size_t read_frame(Label label, std::span<std::byte> room);
   void flush(Link& link, Time now);
   bool write_frame(Link& link, Time now);
-  bool write(Link& link, const Card::Write& write, Time now);
+  bool write(Link& link, const FabricCard::Write& write, Time now);
 
-  Card& card_;
+  FabricCard& card_;
   RingLayout layout_;
   int self_;
   std::uint64_t most_waiting_;

@@ -5,7 +5,7 @@
 namespace landfall {
 
 /// One line of `landfall doctor`.
-struct Finding {
+struct Checkup {
   std::string topic;
   std::string state;
   std::string fix{};  ///< Empty if nothing falls short.
