@@ -91,3 +91,5 @@ With a core for each rank, at 8×2 with 128 KiB, the usual rank has all its bloc
 - A block of 128 KiB is two trains and one datagram more, so a rank makes 21 sends for its blocks, and 14 for the vote and its confirmation.
 - The default profile delays some datagram of nearly every phase, and MPI has no such delay. Without it, the quiet machine took 1.95, 2.05, 1.97 at 8×4, against 2.14, 2.37, 2.12 and MPI's 1.71, 1.86, 1.65.
 - In rows and columns without barriers, the copies cost what MPI's do. A third of the processor time is yields, since each call waits for its team's slowest rank, and MPI's do not.
+
+`3f24e08` has the variants of this entry behind switches, as a patch.
