@@ -36,6 +36,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needs ends the job, after a mismatch on a dropped plan |
 | [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
+| [move-harms-sound-job](move-harms-sound-job.md) | A move from a slow machine could end a job that would have finished |
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [own-bootstrap-hides-failure](own-bootstrap-hides-failure.md) | The launcher exits with 0 after a failed job that has a Bootstrap of its own |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
@@ -43,6 +44,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
+| [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
@@ -54,6 +56,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | Entry | Bug |
 |---|---|
 | [second-mapping-of-send](second-mapping-of-send.md) | A `receive` that was another mapping of `send` gave wrong blocks |
+| [spare-outlives-job-that-left-at-sigterm](spare-outlives-job-that-left-at-sigterm.md) | A spare waited for a job whose ranks had all left at SIGTERM |
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
 | [asan-hides-mpis-threads](asan-hides-mpis-threads.md) | Under AddressSanitizer, MPI's threads hid deadlocks and stalled a serialized wait |

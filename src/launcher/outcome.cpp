@@ -115,7 +115,9 @@ void Outcome::note_error(const std::string& message) {
   if (failed()) return;
   cause_ = message.empty() ? "an error without a message" : message;
   if (interrupt_ == 0) return;
-  cause_ = fmt::format("interrupted by {}: {}", signal_name(interrupt_), cause_);
+  // Another launcher's cause may say so already.
+  const std::string prefix = fmt::format("interrupted by {}: ", signal_name(interrupt_));
+  if (!cause_.starts_with(prefix)) cause_.insert(0, prefix);
   exit_status_ = kSignalStatus + interrupt_;
 }
 

@@ -162,6 +162,11 @@ void Supervisor::expect_restart(Time now) {
   next_sweep_ = std::min(next_sweep_, now + kGraceBeforeRestart);
 }
 
+void Supervisor::kill_ranks(Time now) {
+  kills_ranks_ = true;
+  begin_ending(now, 0s);
+}
+
 void Supervisor::handle(const Fields& message) {
   if (is_message(message, message::kStart, 1)) {
     if (!started_ && !outcome_.failed()) start_ranks(message[1]);
@@ -390,7 +395,8 @@ void Supervisor::end_stragglers(Time now) {
         std::min(end_of_grace_, outcome_.is_in_mpi(rank.number) ? end_of_mpi_ : kNever);
     if (!stopped && !unaware && now < end) continue;
 
-    const bool kill = stopped || (rank.told_to_end && now >= *rank.told_to_end + kTermToKill);
+    const bool kill =
+        stopped || kills_ranks_ || (rank.told_to_end && now >= *rank.told_to_end + kTermToKill);
     if (rank.told_to_end && !kill) continue;
     rank.told_to_end = rank.told_to_end.value_or(now);
     for (const Process& process : family) ::kill(process.pid, kill ? SIGKILL : SIGTERM);

@@ -36,8 +36,8 @@ class Supervisor {
   /// Ends sooner the ranks that cannot handle an error. The others keep their grace, in which they
   /// write out their buffers, their reason or their core.
   void expect_restart(Time now);
-  /// Ends all ranks that are left after `allowance`.
-  void begin_ending(Time now, Duration allowance);
+  /// Without a SIGTERM first, which a program may answer by leaving the job as if it had finished.
+  void kill_ranks(Time now);
 
   /// Whether every process that the attempt started is gone, or cannot be ended.
   bool is_over() const;
@@ -72,6 +72,8 @@ class Supervisor {
   void look_for_stopped_mpi(Time now);
   void look_for_lost_mpi(Time now);
   void look_for_lost_job(Time now);
+  /// Ends all ranks that are left after `allowance`.
+  void begin_ending(Time now, Duration allowance);
   void begin_ending_mpi(Time now);
   void end_stragglers(Time now);
   bool kill_leftover(const Process& process);
@@ -97,6 +99,7 @@ class Supervisor {
   bool has_told_of_writers_ = false;
   bool has_only_leftovers_ = false;
   bool hung_up_ = false;
+  bool kills_ranks_ = false;
   Time lost_since_ = kNever;  ///< Every look since has found the job lost.
   Time next_look_ = kNever;
   Time next_mpi_look_;

@@ -53,6 +53,11 @@ class Stalls(LaunchTest):
             self.assertIn("restart 1 of 1 from step 1: no rank has finished a step for 4s "
                           "(--step-timeout)", job.text)
 
+    def test_restart_a_job_that_would_leave_at_sigterm(self):
+        job = self.launch("--nodes 2 --max-restarts 1 --step-timeout 4s --checkpoint-dir disk",
+                          SAVER, "block_sigterm", "restore", "save=1#0", "await_sigterm#0")
+        self.assertIn("restored 1 whole", self.succeeds(job))
+
     def test_are_not_steps_nor_work_outside_the_job_nor_a_suspension(self):
         options = "--nodes 2 --max-restarts 1 --step-timeout 4s"
         stepping, suspended = (self.launch(options, SAVER, "save_until=go") for _ in range(2))

@@ -64,6 +64,18 @@ class Holders(ShutdownsTest):
         self.assertEqual(self.text.count("has taken over its checkpoint"), 2, self.text)
 
 
+class Pairs(ShutdownsTest):
+    NODES, SPARES = 2, 1
+
+    def test_that_both_leave_give_the_restart_a_cause(self):
+        self.start_job(words=1000)
+        self.tell_to_end(0, 1)
+        self.await_exits(0, 1)
+        self.boot(0, *self.line)  # A second might come only after the job's end.
+        self.all_restore()
+        self.assertRegex(self.text, r"restart 1 of 2 from step 1: \w")
+
+
 class Members(ShutdownsTest):
     NODES, SPARES = 4, 0
 

@@ -116,6 +116,8 @@ std::vector<ProbeTarget> AttemptAgreement::probe_targets() const {
   for (const auto& [id, peer] : roster_.all()) {
     if (!peer.is_present || id == self_.id()) continue;
     targets.push_back({id, peer.status.data_addresses, peer.status.data_port});
+    targets.back().is_watched =
+        self_.phase == LauncherPhase::running && self_.history.place == 0 && place_of(id) < 0;
   }
   if (self_.phase != LauncherPhase::idle) return targets;
   for (const Status* guide : roster_.guides())

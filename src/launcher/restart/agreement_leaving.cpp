@@ -27,6 +27,11 @@ bool AttemptAgreement::hears_a_leaver() const {
                              [](const Peer* each) { return each->status.is_leaving; });
 }
 
+bool AttemptAgreement::hears_a_member_that_stays() const {
+  return std::ranges::any_of(list_stayers(),
+                             [&](const Status* each) { return place_of(each->id()) >= 0; });
+}
+
 /// Each gets one of those that hold the least, so a spare if there is one.
 void AttemptAgreement::offer_heirs() {
   Will& will = self_.will;

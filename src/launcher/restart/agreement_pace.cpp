@@ -28,7 +28,8 @@ void AttemptAgreement::list_spares() {
   for (const Peer* each : roster_.present()) {
     const Status& status = each->status;
     if (status.phase == LauncherPhase::idle && status.caught_up && !status.is_leaving &&
-        places_[status.launcher] < 0) {
+        places_[status.launcher] < 0 &&
+        std::ranges::count(self_.unreachable, status.incarnation) == 0) {
       self_.outlook.spares.push_back(status.launcher);
     }
   }
@@ -38,12 +39,42 @@ const std::vector<int>& AttemptAgreement::spares() const {
   return roster_[plan_.members.at(0).id()].status.outlook.spares;
 }
 
+/// The ranks run on while launchers miss each other, but the next plan would leave one of them out.
+void AttemptAgreement::judge_moves() {
+  const auto is_in_touch = [&](const Member& member) {
+    const Status& one = roster_[member.id()].status;
+    return one.role != Role::coordinator ||
+           std::ranges::none_of(plan_.members, [&](const Member& each) {
+             const Status& other = roster_[each.id()].status;
+             return misses(one, other) || misses(other, one);
+           });
+  };
+  self_.outlook.allows_move = self_.outlook.is_whole && is_input_repeatable_ &&
+                              std::ranges::all_of(plan_.members, is_in_touch);
+}
+
 /// A move uses no restart. It needs one left all the same, since a fault may come in between.
 bool AttemptAgreement::may_move() const {
   if (self_.phase != LauncherPhase::running || !may_restart()) return false;
-  const auto last_move = plan_.moves.find(self_.history.place);
-  if (last_move != plan_.moves.end() && best_pace_ <= kLeastGain * last_move->second) return false;
+  const Peer& node_0 = roster_[plan_.members.front().id()];
+  if (!node_0.is_present || !node_0.status.outlook.allows_move) return false;
+  // A spare may have been given another input.
+  if (self_.history.place == 0 && self_.input != InputDigest{.has_ended = true}) return false;
+  if (const auto last_move = plan_.paces.find(self_.history.place);
+      last_move != plan_.paces.end()) {
+    // The plan would have left this machine out if it could.
+    if (is_bad(plan_.faults, self_.launcher)) return false;
+    if (best_pace_ <= kLeastGain * last_move->second) return false;
+  }
   return std::ranges::any_of(spares(), [&](int spare) { return !is_bad(plan_.faults, spare); });
+}
+
+/// Whether no launcher has had word of this member for --step-timeout. One that hears only a
+/// minority cannot tell, since it may be the one that is cut off.
+bool AttemptAgreement::is_long_unheard(const Member& member) const {
+  return self_.role == Role::coordinator && 2 * std::ssize(self_.heard) > launchers() &&
+         awake_ - roster_[member.id()].heard_at > rules_.step_timeout &&
+         !is_heard_by_others(member);
 }
 
 /// Some nodes may rightly make no step while others do, so all must have stalled.
@@ -54,7 +85,8 @@ void AttemptAgreement::watch_steps() {
   const auto makes_no_step = [&](const Member& member) {
     const Peer& peer = roster_[member.id()];
     return peer.fate == Fate::succeeded ||
-           (peer.is_present && peer.status.is_well() && peer.status.is_stalled);
+           (peer.is_present && peer.status.is_well() && peer.status.is_stalled) ||
+           is_long_unheard(member);
   };
   if (!is_stalled || !std::ranges::all_of(plan_.members, makes_no_step)) return;
   note_failure(fmt::format("no rank has finished a step for {} (--step-timeout)",

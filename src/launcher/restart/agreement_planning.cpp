@@ -320,7 +320,8 @@ void AttemptAgreement::propose(AttemptPlan plan, const Launchers& idle) {
   const Status* witness = std::ranges::max(idle, {}, [&](const Status* each) {
     return std::tuple(!each->cause.empty(), each->history.ballot, each == &self_);
   });
-  plan.news.insert(0, witness->cause);
+  const bool lacks_cause = witness->cause.empty() && !plan.is_first;
+  plan.news.insert(0, lacks_cause ? "all launchers of the last attempt have gone" : witness->cause);
   if (is_member) accept(plan);
   self_.proposal = std::move(plan);
   offered_at_ = awake_;
@@ -438,11 +439,11 @@ void AttemptAgreement::await_members() {
 void AttemptAgreement::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
   if (plan.is_first || plan.follows != self_.history.ballot) member_since_ = plan.ballot;
-  // A slow machine that runs again, for want of a better one, must not count its earlier pace.
-  if (member_since_ == plan.ballot || is_bad(plan.faults, self_.launcher)) best_pace_ = 0;
+  if (member_since_ == plan.ballot) best_pace_ = 0;
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
-  self_.history.moves = plan.moves;
+  self_.history.paces = plan.paces;
+  self_.history.move = plan.move;
   self_.is_stalled = have_ranks_started_ = false;
   join_run(plan.run, std::make_shared<Roll>(plan.roll));
   self_.newest_ballot = std::max(self_.newest_ballot, plan.ballot);

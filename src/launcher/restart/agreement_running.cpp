@@ -171,7 +171,9 @@ void AttemptAgreement::await_outcome() {
     enter(LauncherPhase::idle);
   } else if (!self_.history.has_succeeded && !may_restart()) {
     enter(LauncherPhase::failed);
-  } else if (!self_.history.has_succeeded && self_.is_leaving) {
+  } else if (!self_.history.has_succeeded && self_.is_leaving &&
+             (hears_a_member_that_stays() || (!may_hear && first_places.contains(Fate::unknown)))) {
+    // Otherwise it stays, so that the spares learn how the job has ended.
     end(LauncherPhase::left, "");
   } else if (may_hear) {
     return;

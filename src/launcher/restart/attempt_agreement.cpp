@@ -182,6 +182,7 @@ void AttemptAgreement::step() {
   if (self_.phase != LauncherPhase::running && self_.phase != LauncherPhase::done) return;
   introduce_newcomers();
   list_spares();
+  judge_moves();
   const Trouble trouble = find_trouble();
   has_news_ |= std::exchange(self_.outlook.trouble, trouble).cause != trouble.cause;
   if (self_.phase == LauncherPhase::done) return await_outcome();

@@ -105,6 +105,8 @@ class AttemptAgreement {
   /// As in Outlook.
   const std::vector<int>& spares() const;
   void note_input(const InputDigest& input);
+  /// On node 0: whether another attempt here would get the same standard input.
+  void note_repeatable_input(bool is_repeatable) { is_input_repeatable_ = is_repeatable; }
   void note_failure(const std::string& cause);
   /// Its processes are all gone.
   void note_reaped(Reaping reaping);
@@ -235,12 +237,15 @@ class AttemptAgreement {
 
   Launchers list_stayers() const;
   bool hears_a_leaver() const;
+  bool hears_a_member_that_stays() const;
   void offer_heirs();
   void choose_heir();
   bool runs_without_this_one() const;
   void wait_to_leave();
 
   void list_spares();
+  void judge_moves();
+  bool is_long_unheard(const Member& member) const;
   void watch_steps();
 
   Duration heartbeat_period() const;
@@ -265,6 +270,7 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
+  bool is_input_repeatable_ = true;
   bool was_cut_ = false;  ///< In this wait, holders have been missing or the data network down.
   bool have_ranks_started_ = false;  ///< Here, in the attempt of the history.
   std::uint64_t offers_ = 0;         ///< Counts its proposals of plans that it has no place in.

@@ -74,7 +74,7 @@ void DataProbe::ask(const ProbeTarget& target) const {
 }
 
 bool DataProbe::is_asked(const Peer& peer) const {
-  return peer.is_present && (is_needed_ || !peer.has_answered);
+  return peer.is_present && (is_needed_ || peer.target.is_watched || !peer.has_answered);
 }
 
 void DataProbe::advance(const std::vector<ProbeTarget>& targets, bool is_needed, Time now) {

@@ -25,7 +25,7 @@ class DataProbe {
  public:
   DataProbe(std::uint64_t incarnation, const Settings& settings, const Meeting& meeting);
 
-  /// Unless `is_needed`, it asks only those that have yet to answer once.
+  /// Unless `is_needed`, it asks only those that are watched, or have yet to answer once.
   void advance(const std::vector<ProbeTarget>& targets, bool is_needed, Time now);
   /// Answers questions, and takes in answers. advance() does so too.
   void receive(Time now);

@@ -100,8 +100,8 @@ void put_holders_first(Launchers& candidates, const Checkpoint& base) {
     for (auto& [place, rest] : holders)
       std::erase_if(rest, [&](const Status* each) { return each->launcher == taken->launcher; });
   }
-  std::ranges::stable_partition(candidates,
-                                [&](const Status* each) { return needed.contains(each); });
+  std::stable_partition(candidates.begin(), candidates.end(),
+                        [&](const Status* each) { return needed.contains(each); });
 }
 
 /// Each goes where its own pieces belong if it can, or else where it was.
@@ -261,10 +261,30 @@ const Status* find_slow(const Launchers& idle) {
   return found == idle.end() ? nullptr : *found;
 }
 
+bool has_move_failed(const Launchers& idle) {
+  return latest_history(idle).would_undo_move(choose_base(idle));
+}
+
+void record_move(AttemptPlan& plan, const Status& slow, const Launchers& chosen) {
+  plan.paces[slow.history.place] = slow.history.pace;
+  plan.move.from = slow.launcher;
+  for (const Status* each : chosen) {
+    if (each->history.tag != slow.history.tag) plan.move.to.push_back(each->launcher);
+  }
+}
+
+/// The slow machine is known to work, so it becomes a better choice than those that replaced it.
+Faults undo(const Move& move, Faults faults) {
+  if (!move.to.empty()) faults[move.from] -= kFaultsOfABadMachine;
+  for (const int launcher : move.to) faults[launcher] += faults[move.from] + kFaultsOfABadMachine;
+  return faults;
+}
+
 /// The last attempt counts against the launcher that most of its members blame. A node with a dead
 /// network card blames others, so its own word would not do.
 Faults count_faults(const Launchers& idle) {
   const History& latest = latest_history(idle);
+  if (has_move_failed(idle)) return undo(latest.move, latest.faults);
   Faults votes;
   for (const Status* each : idle) {
     const History& history = each->history;
@@ -348,15 +368,15 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   }
   plan.follows = latest.ballot;
   plan.is_first = is_first;
-  plan.is_retry = was_excused(idle);
+  plan.is_retry = was_excused(idle) || has_move_failed(idle);
   plan.restarts = is_first ? 0 : latest.restarts + (plan.is_retry ? 0 : 1);
   Voters founders;
   for (const Status* each : chosen) founders[each->launcher] = each->incarnation;
   plan.roll = is_first ? first_roll(founders) : poll.roll();
   plan.base = base;
   plan.faults = faults;
-  plan.moves = latest.moves;
-  if (const Status* slow = find_slow(idle)) plan.moves[slow->history.place] = slow->history.pace;
+  plan.paces = latest.paces;
+  if (const Status* slow = find_slow(idle)) record_move(plan, *slow, chosen);
   plan.input = std::ranges::max(idle, {}, &Status::input)->input;
   for (const Status* each : assign_places(chosen, base)) {
     plan.members.push_back({each->launcher, each->incarnation, each->ballot});

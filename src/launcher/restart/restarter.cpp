@@ -149,6 +149,9 @@ class Restarter {
 
   LauncherPhase phase() const { return agreement_.status().phase; }
   int launchers() const { return rules_.places + rules_.spares; }
+  bool would_undo_move() {
+    return agreement_.status().history.would_undo_move(checkpoints_.ledger().stored());
+  }
 
   void wait() {
     const Time since = clock_now();
@@ -213,7 +216,7 @@ class Restarter {
       if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
       // Ranks that are stuck get no error, so they would only sit out their grace.
       if (agreement_.status().is_stalled && agreement_.status().cause.ends_with("(--step-timeout)"))
-        attempt_->supervisor.begin_ending(now, 0s);
+        attempt_->supervisor.kill_ranks(now);
     }
   }
 
@@ -327,9 +330,11 @@ class Restarter {
     const std::future<void>& line = attempt_->line_is_written;
     if (line.valid() && line.wait_for(0s) != std::future_status::ready) return;
     const StandardInput::State input = input_.state();
+    agreement_.note_repeatable_input(input.is_repeatable);
     if (!input.trouble.empty()) {
       attempt_->supervisor.fail(input.trouble);
-      if (!agreement_.status().interrupted) agreement_.note_interrupt(input.trouble);
+      if (!agreement_.status().interrupted && !would_undo_move())
+        agreement_.note_interrupt(input.trouble);
     } else if (input.is_checked) {
       agreement_.note_input(input.digest);
       if (agreement_.has_settled_votes() && std::exchange(attempt_->holds_start, false))
@@ -346,10 +351,7 @@ class Restarter {
       // Ctrl-Z stops the launcher and its ranks, but not this process.
       if (ProcessTable().family(::getppid()).front().stopped) agreement_.note_suspension();
     }
-    // A move must not end a job that runs, and a spare may have been given another input.
-    const std::uint64_t most_input = status.history.place == 0 ? 0 : StandardInput::kRecordedBytes;
-    checkpoints_.set_wants_to_move(bulletins.slow() && agreement_.may_move() &&
-                                   status.input.bytes <= most_input);
+    checkpoints_.set_wants_to_move(bulletins.slow() && agreement_.may_move());
     if (checkpoints_.have_stopped_to_move())
       attempt_->supervisor.fail("the job leaves a slow machine");
     const std::vector<int>& spares = agreement_.spares();
@@ -400,7 +402,8 @@ class Restarter {
   /// A program that gives up on a refusal would be refused again, on a spare too.
   std::string explain(const Outcome& outcome) {
     const std::string& refusal = checkpoints_.refusal();
-    if (refusal.empty() || !outcome.was_given_up() || interrupt_ != 0) return outcome.cause();
+    if (refusal.empty() || !outcome.was_given_up() || interrupt_ != 0 || would_undo_move())
+      return outcome.cause();
     std::string cause =
         fmt::format("{} after a mismatch that no restart can cure: {}", outcome.cause(), refusal);
     agreement_.note_interrupt(cause);
@@ -414,7 +417,7 @@ class Restarter {
       const LauncherId& heir = status.will.heir;
       log_line("this launcher leaves after {}; the others go on if they can{}",
                signal_name(interrupt_),
-               heir.incarnation == 0 || status.holdings.empty()
+               heir.incarnation == 0 || !status.will.is_settled || status.holdings.empty()
                    ? ""
                    : fmt::format(", and launcher {} has taken over its checkpoint", heir.launcher));
     } else if (status.is_in_doubt) {

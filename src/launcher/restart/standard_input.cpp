@@ -42,6 +42,13 @@ ssize_t peek_pipe(int pipe, const std::array<Fd, 2>& scratch, std::string& into)
   return count > 0 ? ::read(scratch[0].get(), into.data(), count) : count;
 }
 
+Duration modification_time() {
+  struct stat status {};
+  if (::fstat(STDIN_FILENO, &status) != 0) return {};
+  return std::chrono::seconds(status.st_mtim.tv_sec) +
+         std::chrono::nanoseconds(status.st_mtim.tv_nsec);
+}
+
 }  // namespace
 
 StandardInput::StandardInput(Duration patience) : patience_(patience) {
@@ -69,6 +76,7 @@ int StandardInput::begin_attempt(const InputDigest& earlier) {
   } else if (kind_ == Kind::device && earlier.has_ended) {
     ranks_end_ = std::move(open_pipe()[0]);  // Rank 0 had an empty input, which a terminal is not.
   }
+  modified_at_ = modification_time();
   publish({});
   fed_ = 0;
   stop_ = Fd(checked(::eventfd(0, EFD_CLOEXEC), "open an eventfd"));
@@ -98,6 +106,9 @@ void StandardInput::consume_what_was_read() {
 StandardInput::State StandardInput::state() {
   const std::scoped_lock lock(state_mutex_);
   if (kind_ == Kind::file && state_.is_checked) follow_growth(state_.digest);
+  state_.is_repeatable = kind_ == Kind::file
+                             ? state_.digest.bytes == 0 || modification_time() == modified_at_
+                             : kind_ != Kind::device && state_.digest.bytes <= kRecordedBytes;
   return state_;
 }
 

@@ -21,9 +21,10 @@ class StandardInput {
   static constexpr std::size_t kRecordedBytes = 256 << 20;
 
   struct State {
-    bool is_checked = false;  ///< It is what rank 0 had before, as far as that is known.
-    InputDigest digest{};     ///< Of what rank 0 may have read so far, once it is checked.
-    std::string trouble{};    ///< Why the job cannot go on with this input.
+    bool is_checked = false;     ///< It is what rank 0 had before, as far as that is known.
+    InputDigest digest{};        ///< Of what rank 0 may have read so far, once it is checked.
+    std::string trouble{};       ///< Why the job cannot go on with this input.
+    bool is_repeatable = false;  ///< Another attempt on this machine would get the same.
   };
 
   /// `patience` is for a stream that stalls before it has given what rank 0 had before.
@@ -61,6 +62,7 @@ class StandardInput {
   Duration patience_;
   Kind kind_ = Kind::device;
   off_t start_ = 0;            ///< In a file.
+  Duration modified_at_{};     ///< Of a file, as the attempt began.
   std::array<Fd, 2> scratch_;  ///< A pipe, through which to peek at one.
   Fd ranks_end_;
   Fd stop_;

@@ -20,18 +20,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Move, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, follows, tag, is_first, is_retry,
                                    is_trial, restarts, members, lenders, roll, base, input, faults,
-                                   moves, news)
+                                   paces, move, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
                                    has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
-                                   is_excused, saw_silence, was_slow, moves)
+                                   is_excused, saw_silence, was_slow, pace, paces, move)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherId, launcher, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, addresses, port, kind)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, is_on_hold, awaits_other_run,
-                                   is_outage, advice, last_words, targets, survey)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, allows_move, is_on_hold,
+                                   awaits_other_run, is_outage, advice, last_words, targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, offers, all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,

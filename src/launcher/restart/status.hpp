@@ -108,7 +108,13 @@ inline bool is_bad(const Faults& faults, int launcher) {
 }
 
 /// By place, the job's steps a second as that node last left a slow machine.
-using Moves = std::map<int, double>;
+using Paces = std::map<int, double>;
+
+/// The move that has led to an attempt. It is undone if that fails before its first checkpoint.
+struct Move {
+  int from = -1;        ///< The slow launcher, or -1 if there was no move.
+  std::vector<int> to;  ///< The launchers that are new in the attempt.
+};
 
 /// A proposed attempt.
 struct AttemptPlan {
@@ -126,7 +132,8 @@ struct AttemptPlan {
   Checkpoint base;  ///< What the ranks restore.
   InputDigest input;
   Faults faults;  ///< Of the attempts before it.
-  Moves moves;
+  Paces paces;
+  Move move;
   std::string news;  ///< The cause of the restart, and who replaces whom.
 
   bool has_member(std::uint64_t incarnation) const {
@@ -157,7 +164,13 @@ struct History {
   bool saw_silence = false;  ///< As in Reaping.
   bool was_slow = false;     ///< The ranks stopped so that the job could leave this machine.
   double pace = 0;           ///< The steps a second until then.
-  Moves moves{};             ///< Of the attempts before it.
+  Paces paces{};             ///< Of the attempts before it.
+  Move move{};
+
+  /// Whether a failure now undoes a move. A restore is no new checkpoint.
+  bool would_undo_move(const Checkpoint& newest) const {
+    return move.from >= 0 && newest.exists() && newest.origin().ballot < ballot;
+  }
 };
 
 enum class LauncherPhase {
@@ -205,6 +218,7 @@ struct ProbeTarget {
   std::vector<IpAddress> addresses;  ///< Empty without --interface, where the Mesh knows them.
   std::uint16_t port = 0;
   Kind kind = Kind::connected;
+  bool is_watched = false;  ///< It is asked during an attempt too. This is not sent to others.
 };
 
 struct ProbeResults {
@@ -220,8 +234,9 @@ struct ProbeResults {
 struct Outlook {
   // During its attempt.
   Trouble trouble;
-  std::vector<int> spares;  ///< The launchers that could step in.
-  bool is_whole = false;    ///< All members are well, and have repeated node 0's `newcomers`.
+  std::vector<int> spares;   ///< The launchers that could step in.
+  bool is_whole = false;     ///< All members are well, and have repeated node 0's `newcomers`.
+  bool allows_move = false;  ///< Node 0 finds that the same members could start again.
   // Between attempts.
   bool is_on_hold = false;        ///< This time does not count towards giving up.
   bool awaits_other_run = false;  ///< The same, for launchers that have joined no run.
@@ -274,7 +289,8 @@ struct Status {
   InputDigest input;  ///< The longest that it has heard of.
   std::vector<Holding> holdings;
   Incarnations heard;  ///< Sorted, and with its own.
-  /// Those that it probes, and does not reach on the data network. Only between attempts.
+  /// Those that it probes, and does not reach on the data network. During an attempt, node 0 probes
+  /// the spares.
   Incarnations unreachable;
   Incarnations doubtful;  ///< As in ProbeResults.
   // Where it answers a DataProbe.

@@ -49,7 +49,7 @@ add_test(NAME restart.simulator.earlier_holder COMMAND simulate-restarts --theme
 add_test(NAME restart.simulator.late_heir
          COMMAND simulate-restarts --theme twins --followers --shutdowns --seed 15972)
 
-add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp
+add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp pace_test.cpp
                               ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
 target_link_libraries(agreement_test PRIVATE landfall_attempts GTest::gtest_main)
 gtest_discover_tests(agreement_test TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST

@@ -1,58 +1,12 @@
 #include <gtest/gtest.h>
 
-#include <functional>
-
-#include "launcher/restart/attempt_agreement.hpp"
+#include "scripted_job.hpp"
 
 namespace landfall {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// Launchers whose statuses arrive at once or never.
-struct Job {
-  explicit Job(int max_restarts, bool vouches = false, int places = 3, int spares = 1)
-      : rules{places, spares, max_restarts, 3s, 60s} {
-    for (int rank = 0; rank < places + spares; ++rank) boot(rank, vouches);
-    run_for(10s);
-  }
-
-  void boot(int rank, bool vouches = false) {
-    launchers.emplace_back(rules, Credentials{rank, launchers.size() + 1, {}, vouches},
-                           RunId{"run"}, now);
-  }
-
-  void run_for(Duration time) {
-    for (const Time end = now + time; now < end; now += 10ms) {
-      for (int from = 0; from < std::ssize(launchers); ++from) {
-        if (from == paused) continue;
-        launchers[from].advance(now);
-        if (const Status* news = launchers[from].take_announcement()) send(from, *news);
-      }
-    }
-  }
-
-  void send(int from, const Status& news) {
-    for (int to = 0; to < std::ssize(launchers); ++to) {
-      if (to == from || std::set{from, to} == parted || is_lost(news, to)) continue;
-      launchers[to].receive(news);
-    }
-  }
-
-  void fail(int launcher, Reaping reaping = {}) {
-    launchers[launcher].note_failure("a fault");
-    launchers[launcher].note_reaped(std::move(reaping));
-  }
-
-  LauncherPhase phase(int launcher) const { return launchers[launcher].status().phase; }
-
-  AttemptRules rules;
-  std::vector<AttemptAgreement> launchers;
-  std::function<bool(const Status&, int)> is_lost = [](const Status&, int) { return false; };
-  Time now;
-  std::set<int> parted;
-  int paused = -1;
-};
+using scripted::Job;
 
 /// Only node 0 knows that it gave no start, and it is the last to give up on the plan.
 TEST(LastRestart, IsNotUsedByAPlanWhoseNode0IsUnheard) {
@@ -150,6 +104,19 @@ TEST(OperatorsWord, EndsOnceTheJobRunsEvenWithoutAVote) {
   ASSERT_TRUE(launchers[0].has_settled_votes());
   ASSERT_FALSE(is_on(*launchers[0].status().roll, 3, launchers[3].status().vote.id));
   for (const AttemptAgreement& each : launchers) EXPECT_FALSE(each.status().vouches);
+}
+
+/// Such a job is never restarted, so the spare has nothing to wait for.
+TEST(Shutdowns, EndTheSpareTooIfAllRanksLeaveInGoodOrder) {
+  Job job(5);
+  for (int member = 0; member < 3; ++member) job.launchers[member].note_shutdown();
+  for (int member = 0; member < 3; ++member) {
+    job.fail(member, {.stored = {}, .holdings = {}, .ranks_have_left = true});
+    job.run_for(100ms);
+  }
+  EXPECT_TRUE(job.launchers[0].is_over());
+  for (int launcher = 1; launcher < 4; ++launcher)
+    EXPECT_EQ(job.phase(launcher), LauncherPhase::failed) << launcher;
 }
 
 }  // namespace

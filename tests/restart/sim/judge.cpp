@@ -28,6 +28,10 @@ State Judge::on_checkpoint_call(int attempt) {
 void Judge::on_confirmed(int attempt, State state) {
   require_newest(attempt);
   allowed_ = {state};
+  if (attempt == attempt_after_move_ && moved_at_ && state > *moved_at_) {
+    moved_at_.reset();
+    --attempts_left_;
+  }
 }
 
 void Judge::on_read(const std::vector<State>& by_rank) const {

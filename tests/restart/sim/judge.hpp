@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <stdexcept>
 #include <vector>
@@ -32,8 +33,13 @@ class Judge {
   void on_confirmed(int attempt, State state);
   /// What each rank has read, before the restore commits.
   void on_read(const std::vector<State>& by_rank) const;
-  /// The ranks have stopped to leave a slow machine, which uses no restart.
-  void on_move() { ++attempts_left_; }
+  /// The ranks have stopped to leave a slow machine, which uses no restart. Nor does a failure of
+  /// the next attempt, until that has confirmed a new checkpoint.
+  void on_move() {
+    attempts_left_ += 2;
+    moved_at_ = last_state_;
+    attempt_after_move_ = newest_attempt_ + 1;
+  }
   /// All ranks have left the job. They may still have work to do.
   void on_ranks_left() { have_left_ = true; }
   /// The ranks of one node have done that work, and exited with 0.
@@ -48,7 +54,9 @@ class Judge {
   int nodes_at_work_;
   int attempts_left_;
   int newest_attempt_ = 0;
+  int attempt_after_move_ = 0;
   State last_state_ = kBeginning;
+  std::optional<State> moved_at_;  ///< While the move may be undone.
   /// The last confirmed state, and those of later calls that have not been abandoned.
   std::set<State> allowed_{kBeginning};
   bool have_left_ = false;

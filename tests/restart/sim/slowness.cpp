@@ -39,7 +39,8 @@ void World::judge_slow_machines(const Program& program) {
     throw Violation("move: the restarts are not those of the hangs");
   bool has_spare = false;
   for (int index = 0; index < count_; ++index)
-    has_spare |= !machines_[index].was_left && std::ranges::count(members, index) == 0;
+    has_spare |= !machines_[index].was_left && !machines_[index].is_broken &&
+                 std::ranges::count(members, index) == 0;
   for (int place = 0; place < rules_.places; ++place) {
     const Machine& machine = machines_[members[place]];
     if (has_spare && (machine.was_left || (machine.is_slow && !unhelped_places_.contains(place))))
@@ -51,6 +52,11 @@ void World::follow_pace(Machine& machine) {
   landfall::AttemptAgreement& agreement = machine.launcher->agreement;
   Program& program = *machine.launcher->program;
   const int place = agreement.status().history.place;
+  if (machine.is_broken && program.has_joined()) {
+    machines_[last_left_].was_left = false;
+    return fail_ranks(machine, "the spare is broken");
+  }
+  agreement.note_input({.has_ended = true});
   const bool runs = program.commits() > 1 && can_communicate(program);
   const bool is_fast =
       slow_places_.empty() &&

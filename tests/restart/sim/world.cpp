@@ -61,6 +61,8 @@ World::World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t 
   }
   if (theme == Theme::slow) {
     rules_.step_timeout = 5s;
+    if (seed % 8 == 2 && rules_.spares > 0)
+      machines_[rules_.places + seed / 8 % rules_.spares].is_broken = true;
     if (must_succeed_) rules_.max_restarts = 2;  // One for a hang, and one that moves leave unused.
     judges_ = {Judge(rules_.places, rules_.max_restarts)};
   }
@@ -449,6 +451,7 @@ void World::run_ranks(Machine& machine) {
   launcher.ledger.end_attempt();
   if (program.has_stopped_to_move() && program.first_to_ask() == machine.rank) {
     machine.was_left = true;
+    last_left_ = machine.rank;
     if (!unhelped_places_.insert(place).second && must_succeed_)
       throw Violation("move: one that had not helped was repeated");
   }

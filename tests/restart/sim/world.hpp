@@ -55,7 +55,8 @@ struct Machine {
   landfall::Vote record{};  ///< It outlives a launcher, but not a reboot.
   bool vouches = false;
   bool is_slow = false;
-  bool was_left = false;  ///< The job has stopped to move away from it.
+  bool is_broken = false;  ///< Ranks fail on it as soon as they have joined.
+  bool was_left = false;   ///< The job has stopped to move away from it.
   std::unique_ptr<Launcher> launcher;
   Time paused_until;
   Time boots_at = kNever;
@@ -77,8 +78,8 @@ enum class Theme {
   data,
   /// All coordinators are lost at once and for good, and the job must succeed on its spares.
   coordinators,
-  /// Machines turn slow, or nodes do wherever they run, or the ranks hang. With an odd seed, any
-  /// other fault may strike too.
+  /// Machines turn slow, or nodes do wherever they run, or the ranks hang. A spare may be broken.
+  /// With an odd seed, any other fault may strike too.
   slow,
 };
 
@@ -195,6 +196,7 @@ class World {
   std::map<std::uint64_t, std::map<std::uint64_t, Time>> well_at_;
   std::set<int> slow_places_;
   std::set<int> unhelped_places_;  ///< They have moved, and the job has been slow ever since.
+  int last_left_ = 0;              ///< The machine.
   bool has_hung_ = false;
   int faults_left_;
   int dead_cables_ = 0;

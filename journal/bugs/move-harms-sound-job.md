@@ -1,0 +1,21 @@
+# A move from a slow machine could end a job that would have finished
+
+**Open in part.** The end of this entry says what is left.
+
+**Found by** an independent tester (a model), before the feature was released. The last three rows were found by reading the code.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Rank 0 asked its terminal again, until no restart was left. | A terminal is passed on as it is, so it counted as an input of 0 bytes. | No move with a terminal. |
+| Ranks could not start on the spare, and the job failed beside its old machine. | That machine had two faults for being slow, and the spare got one for each restart. | A failure before the first checkpoint undoes the move, and uses no restart. |
+| With a spare whose cable was dead, the job restarted every 18 s. | Only the pace guarded against a second move, and statuses did not carry it. The simulator passes them unencoded. | They carry it, node 0 probes the spares once a second, and a machine that a move has kept does not ask again. |
+| The spare replaced a sound node whose launcher was unheard. | Only the spare was checked. | Node 0 allows a move only while the members hear each other. |
+| An input file that was edited during the run would end the job. | The next attempt refuses another input. | No move once the file has changed. |
+| So would a spare with another input or program. | Such a mismatch rules out further attempts. | Not while the move can be undone. |
+| Node 0 would leave behind a pipe that had given nothing yet. | It counted as empty. | It must have ended. |
+
+**Cost.** A job at a terminal stays on a slow machine even if it reads nothing, since the launcher cannot tell. An unrelated fault before the first checkpoint also undoes the move.
+
+**What is left.** A move is a restart, so launchers that are parted just as it begins must meet again within `--startup-timeout`, though the ranks could have run on.
+
+**Tests.** `restart.SlowMachines.*`, and broken spares in `simulate-restarts --theme slow`.

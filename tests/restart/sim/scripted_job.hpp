@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "launcher/restart/attempt_agreement.hpp"
+
+namespace landfall::scripted {
+
+using namespace std::chrono_literals;
+
+/// Launchers whose statuses arrive at once or never.
+struct Job {
+  explicit Job(int max_restarts, bool vouches = false, int places = 3, int spares = 1,
+               Duration step_timeout = {})
+      : rules{places, spares, max_restarts, 3s, 60s} {
+    rules.step_timeout = step_timeout;
+    for (int rank = 0; rank < places + spares; ++rank) boot(rank, vouches);
+    run_for(10s);
+  }
+
+  void boot(int rank, bool vouches = false) {
+    launchers.emplace_back(rules, Credentials{rank, launchers.size() + 1, {}, vouches},
+                           RunId{"run"}, now);
+  }
+
+  void run_for(Duration time) {
+    for (const Time end = now + time; now < end; now += 10ms) {
+      for (int from = 0; from < std::ssize(launchers); ++from) {
+        if (from == paused) continue;
+        launchers[from].advance(now);
+        if (const Status* news = launchers[from].take_announcement()) send(from, *news);
+      }
+    }
+  }
+
+  void send(int from, const Status& news) {
+    for (int to = 0; to < std::ssize(launchers); ++to) {
+      if (to == from || std::set{from, to} == parted || is_lost(news, to)) continue;
+      launchers[to].receive(news);
+    }
+  }
+
+  void fail(int launcher, Reaping reaping = {}) {
+    launchers[launcher].note_failure("a fault");
+    launchers[launcher].note_reaped(std::move(reaping));
+  }
+
+  LauncherPhase phase(int launcher) const { return launchers[launcher].status().phase; }
+
+  AttemptRules rules;
+  std::vector<AttemptAgreement> launchers;
+  std::function<bool(const Status&, int)> is_lost = [](const Status&, int) { return false; };
+  Time now;
+  std::set<int> parted;
+  int paused = -1;
+};
+
+}  // namespace landfall::scripted
