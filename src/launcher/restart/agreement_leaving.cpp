@@ -12,14 +12,17 @@ void AttemptAgreement::note_shutdown() {
   has_news_ = true;
 }
 
+/// Those of the run, or else those that have returned to it.
 Launchers AttemptAgreement::list_stayers() const {
   Launchers stayers;
+  Launchers returned;
   for (const Peer* each : roster_.present()) {
     const Status& status = each->status;
-    if (!status.is_leaving && (status.run == self_.run || place_of(status.id()) >= 0))
-      stayers.push_back(&status);
+    if (status.is_leaving) continue;
+    if (status.run == self_.run || place_of(status.id()) >= 0) stayers.push_back(&status);
+    if (status.has_returned_to(self_.run)) returned.push_back(&status);
   }
-  return stayers;
+  return stayers.empty() ? returned : stayers;
 }
 
 bool AttemptAgreement::hears_a_leaver() const {
@@ -72,16 +75,21 @@ void AttemptAgreement::choose_heir() {
   Will& will = self_.will;
   const Peer& heir = roster_[will.heir];
   if (heir.has_exited() || heir.status.is_leaving) note_answer(HeirAnswer::refuses);
-  for (const Peer* each : roster_.present()) {
-    const auto& offers = each->status.will.offers;
-    const auto offer = offers.find(self_.incarnation);
-    if (will.heir.incarnation != 0 || offer == offers.end() ||
-        std::ranges::count(will.passed_over, offer->second.incarnation) > 0) {
-      continue;
-    }
-    will.heir = offer->second;
+  const auto consider = [&](const LauncherId& id) {
+    if (will.heir.incarnation != 0 || std::ranges::count(will.passed_over, id.incarnation) > 0)
+      return;
+    will.heir = id;
     heir_seen_at_ = awake_;
     has_news_ = true;
+  };
+  for (const Peer* each : roster_.present()) {
+    const auto& offers = each->status.will.offers;
+    if (offers.contains(self_.incarnation)) consider(offers.at(self_.incarnation));
+  }
+  // Guides that have only returned offer no heirs.
+  if (std::ranges::any_of(roster_.guides(), &Status::run)) return;
+  for (const Status* guide : roster_.guides()) {
+    if (!guide->is_leaving && guide->has_returned_to(self_.run)) consider(guide->id());
   }
 }
 
@@ -147,12 +155,17 @@ void AttemptAgreement::note_answer(HeirAnswer answer) {
 bool AttemptAgreement::may_inherit_from(const LauncherId& id) const {
   const Peer& leaver = roster_[id];
   return !self_.is_leaving && !is_final(self_.phase) && !leaver.has_exited() && !leaver.is_silent &&
-         leaver.status.run == self_.run && leaver.status.phase == LauncherPhase::idle &&
-         leaver.status.will.heir == self_.id();
+         (leaver.status.run == self_.run || self_.has_returned_to(leaver.status.run)) &&
+         leaver.status.phase == LauncherPhase::idle && leaver.status.will.heir == self_.id();
 }
 
 void AttemptAgreement::note_inheritance(const LauncherId& from, std::vector<Holding> holdings) {
   const Status& leaver = roster_[from].status;
+  if (self_.has_returned_to(leaver.run)) {
+    join_run(leaver.run, leaver.roll);
+    self_.newest_ballot = leaver.newest_ballot;
+    note_input(leaver.input);
+  }
   self_.inherited_histories.push_back(leaver.history);
   std::ranges::copy(leaver.inherited_histories, std::back_inserter(self_.inherited_histories));
   self_.holdings = std::move(holdings);

@@ -13,14 +13,18 @@ namespace {
 
 /// A machine is called slow from 1.5 times the usual time. A move has helped if it gains half that.
 constexpr double kLeastGain = 1.25;
+/// The pace is an average over some seconds, so at first it counts the quick steps of the restore.
+constexpr Duration kWarmUp = std::chrono::seconds(12);
 
 }  // namespace
 
 void AttemptAgreement::note_pace(std::uint64_t steps, double steps_per_second) {
   if (std::exchange(steps_, steps) != steps) stepped_at_ = awake_;
   // The figure is 0 again once the ranks are gone.
-  if (steps_per_second > 0) pace_ = steps_per_second;
-  best_pace_ = std::max(best_pace_, steps_per_second);
+  if (steps_per_second <= 0) return;
+  pace_ = steps_per_second;
+  paced_since_ = paced_since_.value_or(awake_);
+  if (awake_ - *paced_since_ >= kWarmUp) best_pace_ = std::max(best_pace_, pace_);
 }
 
 void AttemptAgreement::list_spares() {

@@ -440,6 +440,7 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
   std::erase_if(abandoned_, [&](const AttemptPlan& each) { return each.ballot <= plan.ballot; });
   if (plan.is_first || plan.follows != self_.history.ballot) member_since_ = plan.ballot;
   if (member_since_ == plan.ballot) best_pace_ = 0;
+  paced_since_.reset();
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
   self_.history.paces = plan.paces;

@@ -122,7 +122,7 @@ void AttemptAgreement::remember_run(const Status& peer) {
   // These keep no job going, and this launcher may be early for the next one.
   if (peer.phase == LauncherPhase::left || peer.phase == LauncherPhase::done || peer.is_leaving)
     return;
-  if (peer.caught_up && self_.heard_of_run == 0) {
+  if ((peer.caught_up || !peer.inherited_histories.empty()) && self_.heard_of_run == 0) {
     self_.heard_of_run = peer.run;
     has_news_ = true;
   }

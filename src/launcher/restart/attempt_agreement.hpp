@@ -289,6 +289,7 @@ class AttemptAgreement {
   std::optional<Duration> other_run_at_;
   Duration offered_at_{};
   Duration stepped_at_{};
+  std::optional<Duration> paced_since_;  ///< When this attempt first had a pace.
   Duration heir_wanted_at_{};  ///< When it last heard of any launcher with pieces to hand on.
   Duration heir_seen_at_{};    ///< When an heir was last chosen, given up, or heard to take more.
   Duration handed_at_{};       ///< Only the last of these.

@@ -309,6 +309,11 @@ struct Status {
     return phase == LauncherPhase::running ||
            (phase == LauncherPhase::done && history.has_succeeded);
   }
+  /// Whether it has started during that run, has met it under way, and waits for a place in it.
+  bool has_returned_to(std::uint64_t some_run) const {
+    return run == 0 && some_run != 0 && heard_of_run == some_run && phase == LauncherPhase::idle &&
+           (ballot == 0 || vote.run == some_run);
+  }
   bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
 
   /// The id of its vote in that run, even if it has yet to join it.

@@ -119,5 +119,57 @@ TEST(Shutdowns, EndTheSpareTooIfAllRanksLeaveInGoodOrder) {
     EXPECT_EQ(job.phase(launcher), LauncherPhase::failed) << launcher;
 }
 
+/// Tells a launcher to end, and passes its holdings to the heir that it finds.
+void shut_down(Job& job, int index) {
+  AttemptAgreement& leaver = job.launchers[index];
+  leaver.note_shutdown();
+  job.run_for(500ms);
+  const std::optional<LauncherId> id = leaver.heir();
+  ASSERT_TRUE(id) << index;
+  AttemptAgreement& heir = job.launchers[id->incarnation - 1];
+  ASSERT_TRUE(heir.may_inherit_from(leaver.status().id()));
+  std::vector<Holding> holdings = leaver.status().holdings;
+  for (const Holding& own : heir.status().holdings)
+    std::ranges::copy(own.places, std::back_inserter(holdings.at(0).places));
+  heir.note_inheritance(leaver.status().id(), holdings);
+  leaver.note_answer(HeirAnswer::has_all);
+  job.run_for(2s);
+}
+
+/// Launcher 0 returns last, so no attempt runs in between. Of seven, the last is a follower.
+TEST(Shutdowns, OfAllLaunchersInTurnKeepTheCheckpoint) {
+  for (const int places : {3, 7}) {
+    Job job(5, false, places, 0);
+    const Checkpoint saved{{1, 1}, 40};
+    const auto start_again = [&](int rank) {
+      const Credentials own{rank, job.launchers.size() + 1, job.launchers[rank].status().vote};
+      job.launchers.emplace_back(job.rules, own, RunId{"run"}, job.now);
+      job.run_for(1s);
+    };
+    for (int rank = 0; rank < places; ++rank)
+      job.fail(rank, {.stored = saved, .holdings = {{saved.id, rank, {rank}}}});
+    for (int rank = 0; rank < places; ++rank) {
+      shut_down(job, rank);
+      if (rank != 0) start_again(rank);
+    }
+    start_again(0);
+    job.run_for(10s);
+    EXPECT_EQ(job.launchers.back().status().phase, LauncherPhase::running) << places;
+    EXPECT_EQ(job.launchers.back().plan().base.step, 40) << places;
+  }
+}
+
+/// The README lists this. The job may as well have been cancelled and submitted again.
+TEST(KnownIssues, LaunchersThatMeetOnlyLeaversBeginAfresh) {
+  Job job(5, false, 3, 0);
+  for (int rank = 0; rank < 3; ++rank) {
+    job.launchers[rank].note_shutdown();
+    job.fail(rank);
+    job.boot(rank);
+  }
+  job.run_for(10s);
+  EXPECT_TRUE(job.launchers.back().plan().is_first);
+}
+
 }  // namespace
 }  // namespace landfall

@@ -130,6 +130,18 @@ TEST(SlowMachines, DoNotAskAgainAfterAMoveThatKeptThem) {
   EXPECT_FALSE(job.launchers[1].may_move());
 }
 
+TEST(SlowMachines, AreLeftAgainOnlyIfTheLastMoveHelpedBeyondTheStart) {
+  PacedJob job(2);
+  job.launchers[1].note_pace(1, 10);
+  job.end_attempt(job.new_checkpoint(), 1);
+  job.launchers[3].note_pace(1, 30);
+  job.run_for(20s);
+  job.launchers[3].note_pace(2, 10);
+  EXPECT_FALSE(job.launchers[3].may_move());
+  job.launchers[3].note_pace(3, 30);
+  EXPECT_TRUE(job.launchers[3].may_move());
+}
+
 /// Another launcher makes the plan, which records the pace that the move has to beat.
 TEST(SlowMachines, TellTheirPace) {
   Status status;
