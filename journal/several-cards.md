@@ -43,15 +43,25 @@ was right. The receiver sees every train. It reports in an acknowledgment, after
 
 The second design let a very slow card back in: one pair alone on an idle card measures more than its part of a shared one.
 
-Real processes showed three things that the simulator had not:
+Real processes showed four things that the simulator had not:
 
 | What went wrong | Rule |
 |---|---|
 | A token bucket of 50 Mbit/s passed the one train of a trial at full speed. The data that followed made p99 109 ms and the mean 37, against 21 and 23. | A card that passes one train of padding must pass 48 more. p99 became 25 to 29 ms, and the mean 24. |
 | With the processor as the limit, the card with fewer trains measured slower. A returned card had no quarter of the bytes after 60 s. | A train says how long its sender held it, and a link without a queue grows. |
 | On a machine with a load of 140, stalls delayed both cards alike, and the 0.1 was taken off again and again. An equal card fell to 3%. | A link with a shorter queue than the busiest keeps its share, and with half of it grows. One report at most halves a share. |
+| A pass that had lost its core dated an arrival milliseconds early. That became the shortest way, so every link seemed queued, and a returned card kept a tenth of a share for up to a minute. | Arrivals are dated exactly. |
 
-With two equal cards the step took 11.8 ms, and 83 ms at 512 KiB, where MPICH with UCX took 23.5 and 90, and Open MPI over TCP 16.5 at 64 KiB.
+On a quiet machine of 32 cores, three runs each of the commit before `9d231d09` and of `60541054` gave, in ms:
+
+| | Before | After |
+|---|---|---|
+| One card, 64×16, 8 KiB | 495–501 | 499–512 |
+| One card, 4×8, 8 KiB | 0.535–0.580 | 0.513–0.569 |
+| Two cards, 4×8, 64 KiB (Open MPI 4 over TCP: 21.9–22.5) | 20.5 | 10.4–10.5 |
+| The same, 512 KiB | 165 | 82.7 |
+
+On the busy one, with two equal cards the step took 11.8 ms, and 83 ms at 512 KiB, where MPICH with UCX took 23.5 and 90, and Open MPI over TCP 16.5 at 64 KiB.
 
 A shaped card of a tenth of the speed is the hardest case, since its bucket hides an overload until it is empty. Its p50 was 19.5 to 22.2 ms
 against 21.1 to 24.1 for one card, but its p99 was 20 ms in one run and 56 to 65 in three, on the busy machine.
@@ -89,3 +99,7 @@ Checked against `udp_send_skb` and `udp_v6_send_skb`.
 | `ENOBUFS` | The card's queue is full. Only `IP_RECVERR` shows it. | The link stays up, and an error names the reason. |
 
 `MSG_CONFIRM` goes out only after a datagram has come from that neighbour. On every send, it would keep a wrong hardware address for ever.
+
+## Not traced
+
+With `--rails`, 2 of 5,400 schedules of other suites failed: `in_turn` 629 with two rails had its error after 5.59 s, and `slow_port` 50 with one had no call return for 40 s.

@@ -111,7 +111,7 @@ class EngineLoop {
     logic.begin(now);
     int reads = 0;
     do {
-      const std::span datagrams = socket_.receive();
+      const std::span datagrams = socket_.receive(now);
       if constexpr (requires { logic.receive_all(datagrams); }) {
         logic.receive_all(datagrams);
       } else {

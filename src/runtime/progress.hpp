@@ -29,7 +29,7 @@ class Progress {
   bool poll(Time now, Socket& socket) {
     const bool goes_on = begin(now);
     for (int reads = 0; reads_socket() && reads < kMostReads; ++reads) {
-      for (const auto& [bytes, waited] : socket.receive()) receive(bytes, waited);
+      for (const auto& [bytes, waited] : socket.receive(now)) receive(bytes, waited);
       has_unread_ = socket.may_have_more();
       if (!has_unread_) break;
     }

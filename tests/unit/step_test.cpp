@@ -381,7 +381,7 @@ TEST_F(StepHandler, WithPeersInTouchItDecidesNothingAndFailsOnlyAfterThemAndItsL
 
 /// A socket that gives one datagram at a time.
 struct Backlog {
-  std::vector<std::pair<Message, Duration>> receive() {
+  std::vector<std::pair<Message, Duration>> receive(Time /*now*/) {
     if (unread.empty()) return {};
     return {{unread.pop(), {}}};
   }

@@ -137,7 +137,7 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
     unreported_bytes_ += sizeof header + datagram.payload.size();
     is_queued_ |= (header.feedback.flags & Feedback::kQueued) != 0;
   }
-  const Arrival arrival{socket_.now - waited, socket_.now};
+  const Arrival arrival{socket_.now - std::max(waited, Duration{}), socket_.now};
   measure(header, arrival.queued);
   if (follows(datagram) && train_.from->accept_follower(header, arrival)) {
     train_.step->land(datagram);

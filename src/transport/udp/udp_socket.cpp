@@ -88,12 +88,13 @@ std::size_t write_source(char* at, const IpAddress& source, int card) {
                        in6_pktinfo{source.v6(), static_cast<unsigned>(card)});
 }
 
-Duration time_in_socket(msghdr& message) {
+/// Up to now, or to `until` if that is set.
+Duration time_in_socket(msghdr& message, Time until) {
   const auto arrived = control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
   if (!arrived) return {};
   const Duration waited = std::chrono::system_clock::now().time_since_epoch() -
                           std::chrono::seconds(arrived->tv_sec) - Duration(arrived->tv_nsec);
-  return std::max(waited, Duration{});
+  return std::max(waited, Duration{}) - (until == Time{} ? Duration{} : clock_now() - until);
 }
 
 }  // namespace
@@ -285,7 +286,7 @@ bool UdpSocket::on_misfit(const Train& train, int error, Time now) {
   return true;
 }
 
-std::span<const UdpSocket::Received> UdpSocket::receive() {
+std::span<const UdpSocket::Received> UdpSocket::receive(Time pass_began) {
   for (std::size_t i = 0; i < kInlets; ++i) {
     Inlet& inlet = inlets_[i];
     inlet.part = {rooms_[i].bytes.data(), rooms_[i].bytes.size()};
@@ -300,12 +301,13 @@ std::span<const UdpSocket::Received> UdpSocket::receive() {
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();
   received_.clear();
+  const bool is_timed = config_.job.rails > 1 && thread_ != kControl && pass_began != Time{};
   for (int i = 0; i < count; ++i) {
     Bytes train = Bytes(rooms_[i].bytes).first(arrivals_[i].msg_len);
     msghdr& message = arrivals_[i].msg_hdr;
     const std::size_t segment =
         control_value<int>(message, SOL_UDP, UDP_GRO).value_or(train.size());
-    const Duration waited = time_in_socket(message);
+    const Duration waited = time_in_socket(message, is_timed ? pass_began : Time{});
     do {
       received_.push_back({train.first(std::min(segment, train.size())), waited});
       train = train.subspan(received_.back().bytes.size());

@@ -36,7 +36,11 @@ class UdpSocket {
   /// Parts of what the last send() was given.
   std::span<const Refused> refused() const { return refused_; }
   /// What has arrived, without waiting. Valid until the next call.
-  std::span<const Received> receive();
+  ///
+  /// A pass dates an arrival by its own start, less `waited`. If it has lost its core since, that
+  /// is too early, and all later trains would seem queued. So with several rails, waits are counted
+  /// up to when the `pass_began`, and may be negative.
+  std::span<const Received> receive(Time pass_began = {});
   /// Whether the last receive() may have left more in the socket.
   bool may_have_more() const { return may_have_more_; }
   /// Where receive() puts trains. They are still in the core's cache once those have been served,
