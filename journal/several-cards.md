@@ -100,6 +100,7 @@ Checked against `udp_send_skb` and `udp_v6_send_skb`.
 
 `MSG_CONFIRM` goes out only after a datagram has come from that neighbour. On every send, it would keep a wrong hardware address for ever.
 
-## Not traced
+## Other suites with failing cards
 
-With `--rails`, 2 of 5,400 schedules of other suites failed: `in_turn` 629 with two rails had its error after 5.59 s, and `slow_port` 50 with one had no call return for 40 s.
+With `--rails`, 2 of 5,400 schedules failed. `in_turn` 629 with two rails had its error after 5.59 s, which was not traced. In `slow_port` 50, seeking flows behind a port of 2 Mbit/s
+made six times as many acknowledgments, and a step took over 40 s. Lanes and ranks now seek none once an overload is known. That leaves 2.5 times as many.

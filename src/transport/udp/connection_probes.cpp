@@ -65,9 +65,10 @@ Path::Probe Connection::take_probe() {
 void Connection::probe_if_due() {
   const Path::Probe probe = take_probe();
   if (probe == Path::Probe::none) return;
-  const std::vector<Route> routes = routes_.for_probe(probe == Path::Probe::full, socket_.now);
-  send_probe(probe, routes,
-             probe == Path::Probe::full && routes_.has_spares() ? kSeeksRoute | kHearsNothing : 0);
+  // In an overload every peer is long silent, and seeking would multiply the small datagrams.
+  const bool seeks =
+      probe == Path::Probe::full && routes_.has_spares() && !socket_.egress.spares(peer());
+  send_probe(probe, routes_.for_probe(seeks, socket_.now), seeks ? kSeeksRoute | kHearsNothing : 0);
 }
 
 void Connection::on_black_hole(const BlackHole& hole) {

@@ -3,13 +3,11 @@
 #include <net/if.h>
 #include <sys/resource.h>
 
-#include "base/clock.hpp"
-
 namespace landfall {
 namespace {
 
 /// After a socket could not be opened.
-constexpr Duration kOpeningPause = std::chrono::milliseconds(100);
+constexpr int kSendsBetweenTries = 256;
 
 int set(const Fd& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value);
@@ -48,9 +46,9 @@ int SourcePorts::of(Route route) {
   // A firewall may pass no other source port than the one that the user has named.
   Fd& socket =
       route.flow != 0 ? spares_[route.flow - 1] : rails_[config_.has_fixed_ports ? 0 : route.rail];
-  if (!socket && clock_now() >= may_open_at_) {
+  if (!socket && --sends_until_try_ < 0) {
     socket = open();
-    if (!socket) may_open_at_ = clock_now() + kOpeningPause;
+    sends_until_try_ = socket ? 0 : kSendsBetweenTries;
   }
   return socket ? socket.get() : listening();
 }

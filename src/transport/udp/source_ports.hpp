@@ -49,7 +49,7 @@ class SourcePorts {
   IpOptions ip_;
   std::array<Fd, kMaxRails> rails_;  ///< For flow 0.
   std::array<Fd, kMaxFlows - 1> spares_;
-  Time may_open_at_;
+  int sends_until_try_ = 0;
   std::array<int, kMaxRails> new_cards_ = {};
 };
 
