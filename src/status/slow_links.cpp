@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 #include <system_error>
 
 #include "base/median.hpp"
@@ -29,18 +30,14 @@ struct Edge {
   LinkReport report;
 };
 
-/// Which measurements are evidence in this job.
-struct Trust {
-  bool speeds;
-  bool short_waits;
-};
-
 /// The links of one rail. Rails may differ in speed by design, so each is judged alone.
 class Rail {
  public:
-  explicit Rail(Trust trust) : trust_(trust) {}
+  explicit Rail(bool trusts_short_waits) : trusts_short_waits_(trusts_short_waits) {}
 
-  void add(int node, const LinkReport& link) {
+  void add(int node, LinkReport link, bool trusts_speed) {
+    if (link.is_card() && link.peers != 0) card_speeds_.push_back(link.speed);
+    if (!trusts_speed && !link.is_down()) link.speed = 1;
     if (link.is_card()) {
       cards_[node] = link;
     } else if (link.peers != 0) {
@@ -130,29 +127,27 @@ class Rail {
   }
 
   void learn_the_usual() {
-    std::vector<LinkReport> used;
-    for (const auto& [node, card] : cards_) {
-      if (card.peers != 0) used.push_back(card);
-    }
     std::vector<LinkReport> timed;
-    std::ranges::copy_if(used, std::back_inserter(timed), &LinkReport::is_timed);
+    for (const auto& [node, card] : cards_) {
+      if (card.peers != 0 && card.is_timed()) timed.push_back(card);
+    }
     for (const auto field :
          {&LinkReport::sent, &LinkReport::received, &LinkReport::wait, &LinkReport::loss})
       usual_.*field = static_cast<float>(median_of(timed, field));
     std::vector<LinkReport> links(links_.size());
     std::ranges::transform(links_, links.begin(), &Edge::report);
     usual_sent_to_a_peer_ = median_of(links, &LinkReport::sent);
-    std::ranges::sort(used, {}, &LinkReport::speed);
-    if (!used.empty()) usual_.speed = used[used.size() / 2].speed;
+    std::ranges::sort(card_speeds_);
+    if (!card_speeds_.empty()) usual_.speed = card_speeds_[card_speeds_.size() / 2];
   }
 
   bool is_lossy(double loss) const {
     return loss > std::max<double>(kNotableLoss, kNotableFactor * usual_.loss);
   }
-  bool lags(double speed) const { return trust_.speeds && kNotableFactor * speed < usual_.speed; }
+  bool lags(double speed) const { return kNotableFactor * speed < usual_.speed; }
   bool queues(double wait) const {
     const double limit = std::max<double>(kNotableWait, kNotableFactor * usual_.wait);
-    return wait > (trust_.short_waits ? limit : limit + kTimeSlices);
+    return wait > (trusts_short_waits_ ? limit : limit + kTimeSlices);
   }
   bool is_bad(const LinkReport& link) const {
     return link.is_down() || lags(link.speed) || is_lossy(link.loss) || queues(link.wait);
@@ -189,27 +184,101 @@ class Rail {
 
   std::map<int, LinkReport> cards_;  ///< By node.
   std::vector<Edge> links_;
+  std::vector<float> card_speeds_;  ///< Also those that are not trusted.
   LinkReport usual_;
   double usual_sent_to_a_peer_ = 0;
-  Trust trust_;
+  bool trusts_short_waits_;
 };
 
-/// On machines that lack cores, the transport finds sound links slow all over the job. So its
-/// speeds are evidence only if one card is an end of nearly all the slow ones.
-bool are_speeds_telling(std::span<const NodeReport> nodes) {
-  std::map<std::pair<int, int>, int> by_card;
-  int slow = 0;
-  int most = 0;
-  for (const NodeReport& node : nodes) {
-    for (const LinkReport& link : node.links) {
-      if (link.is_card() || link.is_down() || kNotableFactor * link.speed >= 1) continue;
-      ++slow;
-      for (const int end : {node.head.node, int{link.peer}})
-        most = std::max(most, ++by_card[{end, link.rail}]);
+/// Decides which of the transport's speeds are evidence, since it also gives sound links little.
+class SpeedTrust {
+ public:
+  SpeedTrust(std::span<const NodeReport> nodes, bool lacks_cores) : lacks_cores_(lacks_cores) {
+    const Tally slow = tally(nodes, is_slow);
+    is_even_ = 5 * slow.most >= 4 * slow.all;
+    find_clear_card(nodes);
+    find_full_cards(nodes);
+  }
+
+  /// On machines that lack cores, the transport finds sound links slow all over the job. In an even
+  /// job, one card is an end of nearly all the slow ones.
+  bool is_even() const { return is_even_; }
+
+  bool trusts(int node, const LinkReport& link) const {
+    if (lacks_cores_ && !link.is_card() && is_prompt(link)) return false;
+    const Card from{node, link.rail};
+    return !full_cards_.contains(from) &&
+           (is_even_ || clear_card_ == from || clear_card_ == Card{link.peer, link.rail});
+  }
+
+ private:
+  using Card = std::pair<int, int>;  ///< Node and rail.
+
+  struct Tally {
+    int all = 0;
+    int most = 0;  ///< So many end at `card`.
+    Card card;
+  };
+
+  static bool is_slow(const LinkReport& link) {
+    return !link.is_card() && !link.is_down() && kNotableFactor * link.speed < 1;
+  }
+  /// The little that a sound link gets arrives promptly.
+  static bool is_prompt(const LinkReport& link) {
+    return link.is_timed() && link.wait <= kNotableWait && link.loss <= kNotableLoss;
+  }
+  static bool is_slow_and_late(const LinkReport& link) { return is_slow(link) && !is_prompt(link); }
+
+  static Tally tally(std::span<const NodeReport> nodes, bool (*counts)(const LinkReport&)) {
+    std::map<Card, int> by_card;
+    Tally sum;
+    for (const NodeReport& node : nodes) {
+      for (const LinkReport& link : node.links) {
+        if (!counts(link)) continue;
+        ++sum.all;
+        for (const Card& end : {Card{node.head.node, link.rail}, Card{link.peer, link.rail}}) {
+          if (++by_card[end] > sum.most) sum = {sum.all, by_card[end], end};
+        }
+      }
+    }
+    return sum;
+  }
+
+  /// A card stands out in an uneven job if it has a slow link that is not prompt for each other
+  /// node, and few such links end elsewhere.
+  void find_clear_card(std::span<const NodeReport> nodes) {
+    const Tally late = tally(nodes, is_slow_and_late);
+    if (late.most > 1 && late.most + 1 >= std::ssize(nodes) && 4 * late.most >= 3 * late.all)
+      clear_card_ = late.card;
+  }
+
+  /// The cards of a slower network are full, and may give one peer all and another nothing. So
+  /// their links' speeds count only if the whole card sends under half of the usual share.
+  void find_full_cards(std::span<const NodeReport> nodes) {
+    std::map<Card, double> shares;  // Of what the node's busiest card sends.
+    std::map<int, std::vector<double>> by_rail;
+    for (const NodeReport& node : nodes) {
+      float most = 0;
+      for (const LinkReport& link : node.links) most = std::max(most, link.sent);
+      for (const LinkReport& link : node.links) {
+        if (!link.is_card() || link.peers == 0 || most == 0) continue;
+        shares[{node.head.node, link.rail}] = by_rail[link.rail].emplace_back(link.sent / most);
+      }
+    }
+    for (const auto& [rail, all] : by_rail) {
+      if (kBusyFactor * std::ranges::max(all) >= 1) continue;
+      const double usual = median(all);
+      for (const auto& [card, share] : shares) {
+        if (card.second == rail && 2 * share >= usual) full_cards_.insert(card);
+      }
     }
   }
-  return 5 * most >= 4 * slow;
-}
+
+  bool lacks_cores_;
+  bool is_even_ = true;
+  std::optional<Card> clear_card_;
+  std::set<Card> full_cards_;
+};
 
 }  // namespace
 
@@ -223,12 +292,13 @@ std::vector<Finding> find_slow_links(std::span<const NodeReport> nodes,
   const bool lacks_cores = std::ranges::any_of(nodes, [](const NodeReport& node) {
     return std::ranges::any_of(node.ranks, [](auto& rank) { return rank.starved > kMostStarved; });
   });
-  const bool is_even = are_speeds_telling(nodes);
-  const Trust trust{is_even, is_even && !lacks_cores};
+  const SpeedTrust speeds(nodes, lacks_cores);
   std::map<int, Rail> rails;
   for (const NodeReport& node : nodes) {
-    for (const LinkReport& link : node.links)
-      rails.try_emplace(link.rail, trust).first->second.add(node.head.node, link);
+    for (const LinkReport& link : node.links) {
+      Rail& rail = rails.try_emplace(link.rail, speeds.is_even() && !lacks_cores).first->second;
+      rail.add(node.head.node, link, speeds.trusts(node.head.node, link));
+    }
   }
   std::vector<Finding> findings;
   for (auto& [number, rail] : rails) rail.judge(number, names, findings);

@@ -114,6 +114,92 @@ TEST(Causes, TheTransportsSpeedsCountOnlyIfTheyPointToOneCard) {
   EXPECT_THAT(causes_in(job), IsEmpty());
 }
 
+/// What the second card's path does, beside a sound one of the first card.
+struct SecondPath {
+  float speed = 1;
+  float wait = 1e-4F;
+};
+/// It carries too little to be timed.
+constexpr SecondPath kIdle{0.02F, 0};
+
+JobReport job_of_two_cards(int nodes, const std::function<SecondPath(int from, int to)>& path_of) {
+  const auto map = std::make_unique<JobMap>();
+  map->nodes = nodes;
+  map->rails = 2;
+  JobReport job = job_of(nodes);
+  for (int node = 0; node < nodes; ++node) {
+    const auto status = std::make_unique<NodeStatus>();
+    LinkMeter meter(status->link_counts, *map);
+    for (int peer = 0; peer < nodes; ++peer) {
+      const SecondPath path = path_of(node, peer);
+      if (peer == node) continue;
+      status->links[peer].rails[1].set_share(path.speed);
+      for (int burst = 0; burst < 100; ++burst) {
+        const int rail = burst % 2;
+        const auto bytes = [&](float speed) {
+          return static_cast<std::size_t>(60000 * (rail == 0 ? 1 : speed) / (1 + speed));
+        };
+        meter.on_send(peer, rail, bytes(path.speed));
+        meter.on_receive(peer, rail, bytes(path_of(peer, node).speed));
+        const std::chrono::duration<float> wait(rail == 0 ? SecondPath().wait : path.wait);
+        if (wait > 0s) meter.on_queueing(peer, rail, std::chrono::round<Duration>(wait));
+      }
+    }
+    meter.show_if_due(Time(10s));
+    job.nodes[node].links = LinkSample(*map, *status, Time(10s)).since({*map, Time()});
+  }
+  return job;
+}
+
+TEST(Causes, ASlowerNetworkBlamesNoCardHoweverItsSendersShareIt) {
+  const auto none_to_0 = [](int from, int to) {
+    return to == 0 ? kIdle : SecondPath{from == 0 ? 0.35F : 0.7F, 0.02F};
+  };
+  EXPECT_THAT(causes_in(job_of_two_cards(3, none_to_0)), IsEmpty());
+  const auto from_0_all_to_1 = [](int from, int to) {
+    return from == 0 && to != 1 ? kIdle : SecondPath{from == 0 ? 1 : 0.35F, 0.02F};
+  };
+  EXPECT_THAT(causes_in(job_of_two_cards(4, from_0_all_to_1)), IsEmpty());
+}
+
+TEST(Causes, ASlowCardIsNotTakenForASlowerNetwork) {
+  for (const int nodes : {3, 4, 24}) {
+    for (const SecondPath slow : {kIdle, SecondPath{0.2F}}) {
+      const auto both = [&](int from, int to) {
+        return from == 1 || to == 1 ? slow : SecondPath{};
+      };
+      const auto inward = [&](int, int to) { return to == 1 ? slow : SecondPath{}; };
+      const auto is_named = ElementsAre(StartsWith("card rail 1 of node 1"));
+      EXPECT_THAT(causes_in(job_of_two_cards(nodes, both)), is_named) << nodes;
+      EXPECT_THAT(causes_in(job_of_two_cards(nodes, inward)), is_named) << nodes;
+    }
+  }
+}
+
+TEST(Causes, SoundPathsThatGetLittleDoNotHideASlowCard) {
+  const auto with_idle_senders = [](int count) {
+    return causes_in(job_of_two_cards(4, [&](int from, int to) {
+      if (to == 3 && from < count) return kIdle;
+      return SecondPath{to >= 2 && from != 3 ? 0.03F : 1};
+    }));
+  };
+  EXPECT_THAT(with_idle_senders(3),
+              ElementsAre(StartsWith("card rail 1 of node 3: what it receives moves at")));
+  EXPECT_THAT(with_idle_senders(2), IsEmpty());
+}
+
+TEST(Causes, APromptCardIsNotSlowWhereRanksLackCores) {
+  const auto with = [](SecondPath path) {
+    JobReport job =
+        job_of_two_cards(3, [&](int from, int) { return from == 0 ? path : SecondPath{}; });
+    for (NodeReport& node : job.nodes) node.ranks[0].starved = 0.1F;
+    return causes_in(job);
+  };
+  EXPECT_THAT(with({0.05F}), IsEmpty());
+  EXPECT_THAT(with({0.05F, 0.002F}), ElementsAre(StartsWith("card rail 1 of node 0")));
+  EXPECT_THAT(with(kIdle), ElementsAre(StartsWith("card rail 1 of node 0")));
+}
+
 TEST(Causes, OneSlowPathBlamesNeitherCard) {
   for (const int nodes : {2, 24}) {
     EXPECT_THAT(
