@@ -69,6 +69,21 @@ A slow card beside a sound one gets no data, and so has no queue. The first gues
 A sender that loses its core between stamping a datagram and sending it shows a time slice as a queue. The price of the last two rules is that on such a machine
 a throttled card of two may be named by only one of its paths, or not at all.
 
+### Speeds that mislead
+
+An independent tester (a model) found a sound card named, and a slow one missed. The paths' own figures showed three causes, with two cards, 3 or 4 nodes and blocks of 256 KiB.
+
+| Setting | What the paths showed | Rule now | Looks before | After |
+|---|---|---|---|---|
+| All send at 400 and 100 Mbit/s | Two full cards gave one peer 70 Mbit/s and the other 0.2, and happened to leave out the same one. | If no node sends two thirds as much on a network as on its best, only whole cards are compared there. | 85 of 120 false | 0 of 180 |
+| One card receives at 20 Mbit/s, on crowded cores | Its three paths were too idle to time. One or two sound ones also had speeds of 0.03, with queues of 0.1 ms, so no speed was trusted. | A card is named if it has a slow path that is late or idle for each other node, and three quarters of all such paths. | 15 of 60 right | 314 of 480, and the notice in 21 of 24 runs |
+| No fault, 3 nodes on crowded cores | Two such sound paths began at one card. | Where ranks wait for cores, a prompt path's speed does not count. | 10 of 120 false | 0 of 120 |
+
+The load differed between these runs. With three nodes, the slow card was named in only 13 of 40 looks.
+One further run with the slow card named a sound one in 5 of 15 looks. Its paths were not recorded, and the 24 runs above did not repeat it, so the cause is unknown.
+
+The receiver's own measure of speed was looked at too. It read 13 to 57 Mbit/s in most samples of the slow card, but also 17 to 35 on the sound paths that a full sender left out.
+
 ## A slow rank
 
 A running job has no CPU time for each step, which would take two system calls. `status` uses the time outside the library instead.
