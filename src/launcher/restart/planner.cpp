@@ -261,13 +261,20 @@ const Status* find_slow(const Launchers& idle) {
   return found == idle.end() ? nullptr : *found;
 }
 
+/// An attempt that the launchers gave up before any rank ran says nothing about the machines.
 bool has_move_failed(const Launchers& idle) {
-  return latest_history(idle).would_undo_move(choose_base(idle));
+  const History& latest = latest_history(idle);
+  const auto suspects_a_machine = [&](const Status* each) {
+    const History& history = each->history;
+    return history.tag == latest.tag && (history.blamed_launcher >= 0 || history.saw_silence);
+  };
+  return latest.would_undo_move(choose_base(idle)) &&
+         (!was_excused(idle) || std::ranges::any_of(idle, suspects_a_machine));
 }
 
 void record_move(AttemptPlan& plan, const Status& slow, const Launchers& chosen) {
   plan.paces[slow.history.place] = slow.history.pace;
-  plan.move.from = slow.launcher;
+  plan.move = {slow.launcher, {}};
   for (const Status* each : chosen) {
     if (each->history.tag != slow.history.tag) plan.move.to.push_back(each->launcher);
   }
@@ -376,6 +383,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   plan.base = base;
   plan.faults = faults;
   plan.paces = latest.paces;
+  if (latest.would_undo_move(base) && !has_move_failed(idle)) plan.move = latest.move;
   if (const Status* slow = find_slow(idle)) record_move(plan, *slow, chosen);
   plan.input = std::ranges::max(idle, {}, &Status::input)->input;
   for (const Status* each : assign_places(chosen, base)) {

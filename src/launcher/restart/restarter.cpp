@@ -333,6 +333,7 @@ class Restarter {
     agreement_.note_repeatable_input(input.is_repeatable);
     if (!input.trouble.empty()) {
       attempt_->supervisor.fail(input.trouble);
+      if (would_undo_move()) attempt_->supervisor.outcome().blame(0);
       if (!agreement_.status().interrupted && !would_undo_move())
         agreement_.note_interrupt(input.trouble);
     } else if (input.is_checked) {

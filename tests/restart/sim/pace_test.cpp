@@ -110,6 +110,21 @@ TEST(SlowMachines, ComeBackWithoutARestartIfTheSpareFails) {
   }
 }
 
+TEST(SlowMachines, StayOutUntilRanksHaveTriedTheSpare) {
+  PacedJob job;
+  job.end_attempt(job.new_checkpoint(), 1);
+  for (const int each : job.members()) {
+    job.fail(
+        each,
+        {.stored = {}, .holdings = job.launchers[each].status().holdings, .have_started = false});
+  }
+  job.run_for(10s);
+  ASSERT_EQ(job.members(), (std::vector{0, 3, 2}));
+  job.end_attempt(job.plan().base);
+  EXPECT_EQ(job.members(), (std::vector{0, 1, 2}));
+  EXPECT_EQ(job.plan().restarts, 0);
+}
+
 TEST(SlowMachines, StayOutOnceTheSpareHasMadeACheckpoint) {
   PacedJob job;
   job.end_attempt(job.new_checkpoint(), 1);
