@@ -58,7 +58,10 @@ bool AttemptAgreement::may_yet_follow_quitter() const {
 }
 
 void AttemptAgreement::wait_as_idle() {
-  if (self_.is_leaving) return wait_to_leave();
+  if (self_.is_leaving) {
+    recall_vote();  // Its successor inherits the vote, but could not recall it.
+    return wait_to_leave();
+  }
   if (const Badge* later = overtaker())
     return end(LauncherPhase::left, describe_outsider(*later, run_id_));
   catch_up();

@@ -48,6 +48,9 @@ add_test(NAME restart.simulator.earlier_holder COMMAND simulate-restarts --theme
 # A launcher hears of an heir's pieces only after their first holder has left.
 add_test(NAME restart.simulator.late_heir
          COMMAND simulate-restarts --theme twins --followers --shutdowns --seed 15972)
+# A launcher is told to end while its vote is lent to a plan that never begins.
+add_test(NAME restart.simulator.leaving_lender
+         COMMAND simulate-restarts --followers --shutdowns --seed 102836)
 
 add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp pace_test.cpp
                               ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
