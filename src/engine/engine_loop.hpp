@@ -87,13 +87,16 @@ class EngineLoop {
   static constexpr Duration kIdleSleep = std::chrono::seconds(3);
   /// From 2 to 50 gained about alike. See journal/lanes-take-turns.md.
   static constexpr int kYields = 5;
+  /// A yield to another program loses a time slice, which is much for a short step.
+  static constexpr std::uint64_t kLeastBacklog = 4 << 20;
 
   /// After a pass that found work.
   template <class Logic>
   bool stays_awake(const Logic& logic, const HomeCore& home, Time now) {
     Waiting waiting = waiting_;
     if constexpr (requires { logic.is_link_bound(); }) {
-      if (logic.is_link_bound()) waiting = Waiting::sleeps;
+      const bool is_near_end = waiting == Waiting::yields && logic.backlog() < kLeastBacklog;
+      if (logic.is_link_bound() || is_near_end) waiting = Waiting::sleeps;
     }
     yields_left_ = waiting == Waiting::yields ? kYields : 0;
     if (waiting == Waiting::sleeps) return false;
