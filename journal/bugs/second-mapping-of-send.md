@@ -13,3 +13,6 @@ from Linux 6.11 on, one `PROCMAP_QUERY` for each mapping of `send` gives the ans
 The same tester had a pager for user mode take a page during a step, which ended the job. The owner's thread now repeats a copy at which the kernel has failed.
 
 **Test**. `OrdinaryMemory.TwoMappings*`, `AskingLinux.*` and `OrdinaryMemory.APageThatGoesDuringAStepIsFetchedByItsOwner`.
+
+**Plans.** An independent tester (a model) then mapped the buffers of a live plan anew, as two views of one file, and got wrong blocks again. A plan now asks
+at each step, and refuses. That is one `ioctl`, or before Linux 6.11 what a call costs. The test is `OrdinaryMemory.APlanRefusesBuffersThatHaveBecomeTwoMappings`.

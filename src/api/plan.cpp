@@ -131,8 +131,11 @@ class Plan::State {
     check_not_failed();
     if (use_ == Use::once)
       throw Error(Code::invalid_argument, "a plan from Team::start runs only once");
-    if (find_allocations() == allocations_) return;
-    throw Error(Code::invalid_argument, "a buffer of this plan has been freed");
+    if (find_allocations() != allocations_)
+      throw Error(Code::invalid_argument, "a buffer of this plan has been freed");
+    if (schedule_.packs() || !schedule_.may_share_pages()) return;
+    throw Error(Code::invalid_argument,
+                "the buffers of this plan have become two mappings of one file; make a new plan");
   }
 
   void start_in_team() {

@@ -47,14 +47,17 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   if (driver_ == Driver::lanes) list_blocks();
 }
 
+bool Schedule::may_share_pages() const {
+  return (send_.is_ordinary() || receive_.is_ordinary()) &&
+         memory_.may_alias(reads().hull(), writes().hull());
+}
+
 bool Schedule::may_overwrite_send() const {
   // A second address would hide an overlap.
   if (sends_symmetric_ && receives_symmetric_ &&
       (send_.may_be_second_address() || receive_.may_be_second_address()))
     return true;
-  if ((send_.is_ordinary() || receive_.is_ordinary()) &&
-      memory_.may_alias(reads().hull(), writes().hull()))
-    return true;
+  if (may_share_pages()) return true;
   if (send_.has_gaps()) return reads().may_overlap(writes());
   // A rank's block for itself may be in place already, as in an allgather in place.
   const Bytes own = send_.at(send_.block(team_.member()));

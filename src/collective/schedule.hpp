@@ -28,6 +28,8 @@ class Schedule {
   bool stage(std::uint64_t& done) const;
   /// Whether blocks land where others are sent from, and so only once those have been copied.
   bool packs() const { return packs_; }
+  /// Whether `receive` may now be a second mapping of `send`. It asks Linux.
+  bool may_share_pages() const;
   /// Other members' puts can reach `send`, so its copy is left to pack(), once all have entered.
   bool packs_late() const;
   /// Copies a part, from `done` on, and moves that on. False if nothing was left.

@@ -195,6 +195,16 @@ void expect_two_mappings_in_place(const Job& job) {
 
 TEST(OrdinaryMemory, TwoMappingsOfOneFileAreInPlace) { expect_two_mappings_in_place(TestJob()); }
 
+TEST(OrdinaryMemory, APlanRefusesBuffersThatHaveBecomeTwoMappings) {
+  TestJob job;
+  const Pages send(job, kBlockWords, MAP_SHARED), receive(job);
+  Plan plan = job.world().plan_alltoall(send.words(), receive.words());
+  ASSERT_NE(mremap(send.words().data(), 0, send.words().size_bytes(), MREMAP_MAYMOVE | MREMAP_FIXED,
+                   receive.words().data()),
+            MAP_FAILED);
+  EXPECT_REFUSED("have become two mappings", plan.start());
+}
+
 /// A rank that could not ask about second mappings would copy `send`, and find no memory for that.
 void expect_steps_without_descriptors(const Job& job) {
   const Pages first(job), second(job);
