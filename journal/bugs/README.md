@@ -41,7 +41,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [own-bootstrap-hides-failure](own-bootstrap-hides-failure.md) | The launcher exits with 0 after a failed job that has a Bootstrap of its own |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
-| [rolling-restart-loses-checkpoint](rolling-restart-loses-checkpoint.md) | Launchers that are all restarted within a few seconds begin a new job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
@@ -56,6 +55,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [rolling-restart-loses-checkpoint](rolling-restart-loses-checkpoint.md) | Restarting all launchers in turn lost the checkpoint |
 | [second-mapping-of-send](second-mapping-of-send.md) | A `receive` that was another mapping of `send` gave wrong blocks |
 | [spare-outlives-job-that-left-at-sigterm](spare-outlives-job-that-left-at-sigterm.md) | A spare waited for a job whose ranks had all left at SIGTERM |
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |

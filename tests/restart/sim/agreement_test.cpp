@@ -160,7 +160,7 @@ TEST(Shutdowns, OfAllLaunchersInTurnKeepTheCheckpoint) {
 }
 
 /// The README lists this. The job may as well have been cancelled and submitted again.
-TEST(KnownIssues, LaunchersThatMeetOnlyLeaversBeginAfresh) {
+TEST(Shutdowns, LetNoLauncherThatMeetsOnlyLeaversBeginAfresh) {
   Job job(5, false, 3, 0);
   for (int rank = 0; rank < 3; ++rank) {
     job.launchers[rank].note_shutdown();
@@ -168,7 +168,7 @@ TEST(KnownIssues, LaunchersThatMeetOnlyLeaversBeginAfresh) {
     job.boot(rank);
   }
   job.run_for(10s);
-  EXPECT_TRUE(job.launchers.back().plan().is_first);
+  EXPECT_FALSE(job.launchers.back().plan().is_first);
 }
 
 }  // namespace

@@ -164,7 +164,7 @@ void World::deliver(int index, int from, const Message& message) {
   agreement.receive(*status);
   if (occupant.incarnation != 0 && occupant != message.sender) agreement.note_displaced(occupant);
   occupant = message.sender;
-  if (!is_final(status->phase) && status->phase != LauncherPhase::done && !status->is_leaving &&
+  if (!is_final(status->phase) && status->phase != LauncherPhase::done &&
       veterans_.contains(status->incarnation) && runs_[status->incarnation] == machine.run) {
     informed_.insert(agreement.status().incarnation);
   }
