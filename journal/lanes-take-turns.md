@@ -49,6 +49,10 @@ The bold variant, as the better overall: **it gains 14% on one machine, and lose
 
 In the two disturbed rounds it was 4 to 8% faster at 64×16, but the disturbance was fading in its favour.
 
+**Short steps lost.** At 8×4 on 8 cores beside one busy process, a step took 5.9 ms where it had taken 3.6. So a lane now yields only while it has 4 MiB to send,
+and that step takes 3.3 either way. In that form, 32×16 on Zen 5 took 175, 148, 157 and 154 ms against 164, 161, 160 and 168, in separate runs beside other work.
+That is 5%, and within their noise. **The 14% were not shown again**, and Zen 3 was not timed with it.
+
 - It only concerns many nodes on one machine. A real node has a core for each lane.
 - Two peers at a time gain 3% on both. They were left out, since too little in flight has cost a third between machines.
 - Yielding alone gains nothing, nor does a home core. Only both together gain, probably because a lane then neither moves nor needs an interrupt to wake.

@@ -104,3 +104,5 @@ Checked against `udp_send_skb` and `udp_v6_send_skb`.
 
 With `--rails`, 2 of 5,400 schedules failed. `in_turn` 629 with two rails had its error after 5.59 s, which was not traced. In `slow_port` 50, seeking flows behind a port of 2 Mbit/s
 made six times as many acknowledgments, and a step took over 40 s. Lanes and ranks now seek none once an overload is known. That leaves 2.5 times as many.
+
+On the final code, `card_speeds` exceeds even 110% in seeds 12 (146%) and 17 (131%) of the first 20. CI runs the first ten, and seed 12 as a known failure.

@@ -18,6 +18,6 @@ decision of 1 KiB travels in fragments, half of the time in four, and is lost wi
 **Tried.** The repeats and receipts of [lossy-verdict-splits-survivors](lossy-verdict-splits-survivors.md) gave the figures above.
 Still more repeats were not tried: on a slow link they would cause the loss that they answer.
 
-Since the repairs are [paced](../agreed-verdict.md#results), 0.6% of `lossy_verdict` are late, but a real job of 8 nodes takes up to 7 s at 40% loss.
+Since the repairs are [paced](../agreed-verdict.md#results), 0.6% of `lossy_verdict` are late, but a real job of 8 nodes took up to 7 s at 40% loss. [Later runs](../choked-verdict.md) took at most 6.3.
 
 **Test.** `sim.lossy_verdict.late_error` and `agrees` expect a bounded number of errors within 6 s, and fail on any other violation.
