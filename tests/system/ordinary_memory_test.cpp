@@ -202,7 +202,7 @@ TEST(OrdinaryMemory, APlanRefusesBuffersThatHaveBecomeTwoMappings) {
   ASSERT_NE(mremap(send.words().data(), 0, send.words().size_bytes(), MREMAP_MAYMOVE | MREMAP_FIXED,
                    receive.words().data()),
             MAP_FAILED);
-  EXPECT_REFUSED("have become two mappings", plan.start());
+  EXPECT_TRUE(fails(Code::invalid_argument, "have become two mappings", [&] { plan.start(); }));
 }
 
 /// A rank that could not ask about second mappings would copy `send`, and find no memory for that.
