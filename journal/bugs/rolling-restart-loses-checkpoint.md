@@ -10,6 +10,8 @@
 
 New launchers that met only leaving ones still began afresh, in case the job had been cancelled and submitted again. The simulator's judge had been
 loosened to allow that (`26ddc42`), which a reviewer (a model) found. With the strict judge, `--shutdowns` failed at seeds 33, 133 and 403. A leaving launcher now counts
-like any other, since a new run has a new id.
+like any other if it has the same command line. Counting all failed a run that followed a cancelled one under the same id, with other arguments.
+
+**What is left.** Launchers whose command lines all differ can still begin afresh in that way.
 
 **Tests.** `restart.Shutdowns.OfAllLaunchersInTurnKeepTheCheckpoint`, `restart.Shutdowns.LetNoLauncherThatMeetsOnlyLeaversBeginAfresh` and `restart.simulator.shutdowns`.

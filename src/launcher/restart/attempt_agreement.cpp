@@ -25,6 +25,7 @@ AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials&
       last_advance_(now) {
   self_.vote = credentials.inherited;
   self_.vouches = credentials.vouches;
+  self_.command = rules.command;
 }
 
 int AttemptAgreement::place_of(const LauncherId& id) const {

@@ -24,8 +24,9 @@ struct AttemptRules {
   Duration patience{};  ///< How long to wait for those that an attempt needs.
   /// Engines use the ports of --port, so a firewall may pass them and drop the launchers' probes.
   bool has_fixed_ports = false;
-  bool has_disk = false;    ///< The job goes on from --checkpoint-dir if its memory is lost.
-  Duration step_timeout{};  ///< 0 for none.
+  bool has_disk = false;      ///< The job goes on from --checkpoint-dir if its memory is lost.
+  Duration step_timeout{};    ///< 0 for none.
+  std::uint64_t command = 0;  ///< As in Status.
   /// The standing ones. One is enough to restart, and the loss of a quarter of the ranks in a row
   /// leaves two. In a small job followers would save too little.
   int coordinators = places + spares <= 6 ? places + spares : 3;

@@ -10,6 +10,7 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
+#include "base/hash.hpp"
 #include "base/log.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
@@ -58,6 +59,8 @@ RankProgress progress_of(const Launch& launch, const Outcome& outcome) {
 
 /// A launcher that runs all nodes is the only member, and needs no spare.
 AttemptRules rules_for(const Launch& launch, const Settings& settings) {
+  std::uint64_t command = 0;
+  for (const std::string& word : launch.command) command = hash_text(word, command);
   return {.places = launch.seat ? launch.layout.nodes() : 1,
           .spares = launch.seat ? launch.restarts.spare_nodes : 0,
           .max_restarts = launch.restarts.max_restarts,
@@ -65,7 +68,8 @@ AttemptRules rules_for(const Launch& launch, const Settings& settings) {
           .patience = settings.startup_timeout,
           .has_fixed_ports = settings.port != 0,
           .has_disk = !settings.checkpoint_dir.empty(),
-          .step_timeout = launch.restarts.step_timeout};
+          .step_timeout = launch.restarts.step_timeout,
+          .command = command};
 }
 
 Launch at_place(Launch launch, int place) {

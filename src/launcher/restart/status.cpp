@@ -36,8 +36,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, allows_mo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, offers, all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_stalled, is_in_doubt, has_lost_name, vote, vouches, will,
-                                   history, inherited_histories, input, holdings, heard,
+                                   is_stalled, is_in_doubt, has_lost_name, command, vote, vouches,
+                                   will, history, inherited_histories, input, holdings, heard,
                                    unreachable, doubtful, data_addresses, data_port, cause,
                                    newcomers, surveys, outlook)
 

@@ -278,6 +278,7 @@ struct Status {
   bool is_stalled = false;     ///< Its ranks have finished no step for --step-timeout.
   bool is_in_doubt = false;    ///< It has left a job that may have succeeded.
   bool has_lost_name = false;  ///< It is launcher 0, and the rendezvous name points elsewhere now.
+  std::uint64_t command = 0;   ///< A hash of its program and arguments.
   Vote vote;
   std::shared_ptr<const Roll> roll = std::make_shared<Roll>();  ///< The newest it has heard of.
   bool vouches = false;  ///< The operator has said that every replaced launcher is dead.
