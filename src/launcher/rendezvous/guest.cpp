@@ -118,7 +118,7 @@ void Guest::try_detours(Time now) {
   const bool is_shaking_hands = detour_ && detour_->is_on_hold();
   if (is_shaking_hands || now < next_detour_) return;
   next_detour_ = now + kTurnOfADetour;
-  std::ranges::rotate(detours_, detours_.begin() + 1);
+  std::rotate(detours_.begin(), detours_.begin() + 1, detours_.end());
   detour_ = switchboard_.call(SocketAddress(detours_.front(), meeting_.endpoint.address.port()));
 }
 
