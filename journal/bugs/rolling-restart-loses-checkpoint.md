@@ -12,6 +12,7 @@ New launchers that met only leaving ones still began afresh, in case the job had
 loosened to allow that (`26ddc42`), which a reviewer (a model) found. With the strict judge, `--shutdowns` failed at seeds 33, 133 and 403. A leaving launcher now counts
 like any other if it has the same command line. Counting all failed a run that followed a cancelled one under the same id, with other arguments.
 
-**What is left.** Launchers whose command lines all differ can still begin afresh in that way.
+**What is left.** Launchers whose command lines all differ can still begin afresh in that way. So can any, if the last old one gets SIGTERM before it has met a new one:
+it then takes all others to be leaving, and seeks no heir. A tester lost the checkpoint so with gaps of up to 0.03 s and no spare.
 
 **Tests.** `restart.Shutdowns.OfAllLaunchersInTurnKeepTheCheckpoint`, `restart.Shutdowns.LetNoLauncherThatMeetsOnlyLeaversBeginAfresh` and `restart.simulator.shutdowns`.
