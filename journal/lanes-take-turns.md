@@ -38,6 +38,9 @@ With two peers and longer reads, the bold variant also gave 0.91 beside two busy
 
 ## Choice
 
+**None is in the product.** The bold variant was built (`31e2b53`, `1c498a7`) and taken out again. With it, 64×16 on a quiet Zen 3 took 583 ms (567–598) where `af10882`
+took 506 (491–526), in five rounds. Other work lay between the two, so its own share of that loss is not known. What follows is why it had been chosen.
+
 The bold variant, as the better overall: **it gains 14% on one machine, and loses up to 6% on the other.** Timed again as built, on Zen 3, the one round that the host did not disturb gave:
 
 | p50, ms | Before | After |

@@ -109,16 +109,8 @@ class Engine {
   }
 
   EngineLoop loop(int thread, int most_reads) {
-    using enum EngineLoop::Waiting;
-    // Under a quota, lanes that stay awake would use it up.
-    const bool shares = lanes_share_cores_ && config_.cpu_quota >= config_.cpus.count();
-    const auto without_a_core = shares && thread != kControl ? yields : sleeps;
-    return {*sockets_[thread],
-            rings_[thread],
-            segment_.status().threads[thread],
-            config_.engine_spins ? spins : without_a_core,
-            most_reads,
-            cards_[thread].get()};
+    return {*sockets_[thread],    rings_[thread], segment_.status().threads[thread],
+            config_.engine_spins, most_reads,     cards_[thread].get()};
   }
 
   /// The control thread shares that of lane 0.

@@ -17,21 +17,14 @@ namespace landfall {
 /// Gives a Lane or the Control a socket, a clock and this thread, until it halts.
 class EngineLoop {
  public:
-  /// What the thread does when its work runs out.
-  enum class Waiting : std::uint8_t {
-    sleeps,
-    yields,  ///< To the other lanes of its core, for a few rounds.
-    spins,
-  };
-
   /// Only a lane on a fabric has a `card`.
-  EngineLoop(UdpSocket& socket, const Fd& doorbell, ThreadStatus& status, Waiting waiting,
+  EngineLoop(UdpSocket& socket, const Fd& doorbell, ThreadStatus& status, bool spins,
              int most_reads, SystemCard* card = nullptr)
       : socket_(socket),
         card_(card),
         doorbell_(doorbell),
         status_(status),
-        waiting_(waiting),
+        spins_(spins),
         most_reads_(most_reads) {}
 
   /// It looks at `lanes`, if any, before each pass.
@@ -46,17 +39,19 @@ class EngineLoop {
       bool takes_turns = false;
       if constexpr (requires { logic.takes_turns(); }) takes_turns = logic.takes_turns();
       if (worked) {
-        if (takes_turns) home.go();
-        // Otherwise the next pass may as well be the last look before a sleep.
-        const bool may_sleep =
-            !stays_awake(logic, home, now) && !takes_turns && !socket_.may_have_more();
+        bool spins = spins_;
+        if constexpr (requires { logic.is_link_bound(); }) spins &= !logic.is_link_bound();
+        if (spins) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
+        if (takes_turns || (spins && !spinner_.is_resting(now))) home.go();
+        if constexpr (requires { logic.ranks_are_entering(); }) {
+          if (spins && logic.ranks_are_entering()) sched_yield();
+        }
+        // Without spinning, the next pass may as well be the last look before a sleep.
+        const bool may_sleep = !spins && !takes_turns && !socket_.may_have_more();
         if (may_sleep || dozing) status_.asleep.exchange(may_sleep ? 1 : 0);
         dozing = may_sleep;
       } else if (!dozing && spinner_.spin(now, takes_turns)) {
         continue;
-      } else if (!dozing && yields_left_ != 0) {
-        --yields_left_;
-        sched_yield();
       } else if (!dozing) {
         // One more pass finds what was posted before anybody could see this flag.
         status_.asleep.exchange(1);
@@ -85,29 +80,6 @@ class EngineLoop {
   static constexpr Duration kLongestSleep = HeldLanes::kLongestSleep;
   /// A lost wake-up would stall a step for so long.
   static constexpr Duration kIdleSleep = std::chrono::seconds(3);
-  /// From 2 to 50 gained about alike. See journal/lanes-take-turns.md.
-  static constexpr int kYields = 5;
-  /// A yield to another program loses a time slice, which is much for a short step.
-  static constexpr std::uint64_t kLeastBacklog = 4 << 20;
-
-  /// After a pass that found work.
-  template <class Logic>
-  bool stays_awake(const Logic& logic, const HomeCore& home, Time now) {
-    Waiting waiting = waiting_;
-    if constexpr (requires { logic.is_link_bound(); }) {
-      const bool is_near_end = waiting == Waiting::yields && logic.backlog() < kLeastBacklog;
-      if (logic.is_link_bound() || is_near_end) waiting = Waiting::sleeps;
-    }
-    yields_left_ = waiting == Waiting::yields ? kYields : 0;
-    if (waiting == Waiting::sleeps) return false;
-    const bool spins = waiting == Waiting::spins;
-    if (spins) spinner_.on_work(now, status_.rung_at.load(std::memory_order_relaxed));
-    if (!spinner_.is_resting(now)) home.go();
-    if constexpr (requires { logic.ranks_are_entering(); }) {
-      if (spins && logic.ranks_are_entering()) sched_yield();
-    }
-    return true;
-  }
 
   template <class Logic>
   bool pass(Logic& logic, Time now) {
@@ -165,8 +137,7 @@ class EngineLoop {
   SystemCard* card_;
   const Fd& doorbell_;
   ThreadStatus& status_;
-  Waiting waiting_;
-  int yields_left_ = 0;
+  bool spins_;
   Spinner spinner_;
   int most_reads_;
   Time drained_at_;  ///< When the last pass began that emptied the socket.

@@ -44,7 +44,6 @@ class Lane {
   /// Spinning then gains nothing, and takes cores from a network that runs in software. On a
   /// fabric it cannot be known, since a wait in the peer's ring looks like one for the link.
   bool is_link_bound() const { return fabric_ == nullptr && udp_.is_link_bound(); }
-  std::uint64_t backlog() const { return data_.backlog(); }
 
   Egress& egress() { return udp_.egress(); }
   /// That of its blocks, which is another if they take the rings.

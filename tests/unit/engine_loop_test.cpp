@@ -47,8 +47,7 @@ class ControlArrival : public testing::Test {
   Time date_of_arrival(std::function<void()> in_first_pass = nullptr) {
     Reader reader{std::move(in_first_pass)};
     const Fd no_doorbell;
-    EngineLoop(socket_, no_doorbell, status_->threads[kControl], EngineLoop::Waiting::sleeps, 1)
-        .run(reader, HomeCore());
+    EngineLoop(socket_, no_doorbell, status_->threads[kControl], false, 1).run(reader, HomeCore());
     return reader.arrived;
   }
 

@@ -64,8 +64,6 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool may_resend() const { return socket_.has_losses; }
   bool is_lossy() const { return socket_.is_lossy(); }
   bool is_link_bound() const { return socket_.link.window.is_link_bound(); }
-  /// About the bytes of the blocks that it has yet to send.
-  std::uint64_t backlog() const { return socket_.block_backlog; }
   bool has_regions() const { return open_regions_ != 0; }
   /// `node` is the peer here. A wait only for messages that are spent does not count.
   Unanswered longest_wait() const;
