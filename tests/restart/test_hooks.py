@@ -19,6 +19,7 @@ class Cxx(LaunchTest):
 
     def test_hooks_run_without_restarts_too(self):
         self.start(BIN / "hooked_rank", "nothing").finish()
+        self.await_end_of_all()  # No launcher waits for the engine.
         self.assertEqual((self.folder / "series0").read_text(), "1 once 2 ")
 
     def test_no_rank_gets_a_checkpoint_whose_hook_has_failed_on_one(self):
