@@ -2,6 +2,73 @@
 
 ## Version 0.5.0
 
+Commits `af10882` and `f256b0ee` took turns on one machine of 32 cores (AMD EPYC, family 25), by [this method](../docs/performance.md#method). Between them came several
+cards, [turns at pencils](turns.md) and [home cores for lanes](lanes-take-turns.md). Times are in ms, as the median and range of three rounds. *Gain* is the older
+commit's time over the newer's, for the medians and for round 3 alone. *Ratio* is the round's best peer's time over ours, and the aim is for its median.
+No run had a wrong block, and the preload carried every call.
+
+**Only round 3 was undisturbed.** The older commit was disturbed more, so the gain of the medians flatters the newer. These were the waits for the host's cores,
+as a share of the processor time:
+
+| Commit | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| `af10882` | 5.2% | 2.2% | 0.02% |
+| `f256b0ee` and the peers | 1.5% | 0.33% | 0.03% |
+
+| Case | `af10882` | `f256b0ee` | Gain | In round 3 | Peer | Its time | Ratio | Aim |
+|---|--:|--:|--:|--:|---|--:|---|---|
+| main-1024 | 507 (506–519) | 600 (592–616) | 0.85 | 0.85 | movers-spliced | 389 | 0.63 (0.56–0.65) | 0.9, missed |
+| scale-1024 | 507 (506–519) | 600 (592–616) | 0.85 | 0.85 | mpich-tcp-leaders | 1,051 | 1.75 (1.73–2.11) | 3.0, missed |
+| scale-256 | 37.8 (37.7–47.3) | 37.4 (36.0–50.9) | 1.01 | 1.01 | openmpi-ucx | 62.0 | 1.66 (1.64–1.68) | 2.8, missed |
+| load-9000 | 22.4 (21.8–24.4) | 22.6 (21.3–23.3) | 0.99 | 1.03 | openmpi-tcp | 25.4 | 1.11 (1.09–1.19) | 1.25, missed |
+| load-1500 | 24.6 (22.1–24.7) | 24.9 (23.9–25.4) | 0.99 | 0.93 | openmpi-tcp | 24.7 | 1.03 (0.96–1.12) | 1.2, missed |
+| load-malloc | 28.8 (28.4–29.1) | 25.7 (25.1–39.1) | 1.12 | 1.16 | openmpi-tcp | 23.7 | 0.90 (0.68–0.95) | 0.9, met |
+| pencil-32 | 2.20 (1.94–2.29) | 2.01 (1.88–2.40) | 1.09 | 0.96 | openmpi-ucx | 1.75 | 0.87 (0.83–0.88) | 1.05, missed |
+| pencil-256-8k | 6.25 (6.09–7.12) | 5.40 (5.23–6.16) | 1.16 | 1.16 | openmpi-ucx | 3.05 | 0.56 (0.50–0.57) | 0.6, missed |
+| pencil-256 | 28.4 (26.6–29.6) | 20.7 (19.8–21.1) | 1.37 | 1.26 | openmpi-ucx | 17.8 | 0.90 (0.79–0.95) | 1.0, missed |
+| pencil-1024 | 261 (238–376) | 171 (171–178) | 1.53 | 1.39 | openmpi-ucx | 159 | 0.92 (0.91–0.93) | 1.1, missed |
+| rails-512k | 166 (165–167) | 82.7 (82.6–82.9) | 2.01 | 2.00 | mpich-ucx | 87.2 | 1.05 (1.05–1.06) | 1.0, met |
+| rails-64k | 20.6 (20.4–25.0) | 10.4 (10.4–10.4) | 1.97 | 1.97 | mpich-ucx | 23.0 | 2.21 (2.18–2.21) | 1.9, met |
+| link-8k | 1.45 (1.37–1.54) | 1.41 (1.38–1.52) | 1.03 | 0.99 | openmpi-ucx | 1.46 | 1.01 (0.98–1.04) | 1.0, met |
+| core-8k | 0.702 (0.525–0.717) | 0.539 (0.533–0.549) | 1.30 | 0.97 | openmpi-tcp | 0.588 | 1.09 (1.00–1.14) | 1.35, missed |
+| malloc-1024 | 738 (677–905) | 641 (640–707) | 1.15 | 1.06 | mpich-tcp-leaders | 1,051 | 1.64 (1.60–1.83) | 2.0, missed |
+| malloc-256-64k | 322 (276–384) | 282 (271–287) | 1.14 | 0.96 | mpich-ucx | 263 | 0.92 (0.88–0.97) | 1.0, missed |
+| malloc-8k | 0.738 (0.676–0.901) | 0.726 (0.693–0.886) | 1.02 | 0.98 | openmpi-tcp | 0.606 | 0.81 (0.80–0.87) | 1.1, missed |
+| preload-node | 9.77 (8.15–11.3) | 8.82 (8.27–13.7) | 1.11 | 1.11 | openmpi-tcp | 8.07 | 0.91 (0.81–0.95) | 1.0, missed |
+| preload-16x16 | 60.5 (48.5–73.6) | 47.1 (44.7–48.3) | 1.28 | 1.03 | openmpi-ucx | 63.2 | 1.34 (1.33–1.38) | 1.6, missed |
+
+**Four of 19 aims are met.** Two of them, `load-malloc` (0.901) and `link-8k`, have a round below the aim. `main-1024` has our runs of `scale-1024`, and `malloc-1024`
+has that case's runs of MPICH.
+
+### Losses against `af10882`
+
+- **`scale-1024` is 18% slower**, and by 17% or more in every round. It was not profiled. Home cores are the suspect, though they lost at most 6% in their own trials on this
+  processor. `1c498a71` has narrowed them since, and no undisturbed run has timed that.
+- **A whole job of `malloc-1024` takes 20 to 46 s longer**, though its p50 is no worse. Its six steps, with start-up and exit, took 46, 32 and 35 s against 10, 12 and 9.
+  There it followed a run of MPICH. In the second run it came first, and took 64, 52 and 46 s against 18, 18 and 10. A job on the library's memory does not show this.
+  It is not known in which part of the job the time goes.
+- In round 3, `load-1500` was 8% slower, `malloc-256-64k` and `pencil-32` 4%, `core-8k` and `malloc-8k` 3%, and `link-8k` 1%. The medians of `load-1500` and `load-9000` are
+  1% slower. In all of these the two commits' ranges overlap.
+
+### A second, disturbed run
+
+`af10882` and `c31c09b7` took turns on another machine of that kind. **All rounds were disturbed**: the waits were 32%, 67% and 15% of the processor time for the older commit,
+and 12%, 8.9% and 2.8% for the newer and the peers. So these times show neither a gain nor a loss, and do not settle an aim. Each cell lists the rounds, and a dash is a run
+for which time ran out. No run had a wrong block.
+
+| Case | `af10882` | `c31c09b7` | Best peer | Ratio | Aim |
+|---|---|---|---|---|---|
+| main-1024 | 644, 834, 754 | 621, 610, 640 | 373, 357, 364 | 0.60, 0.59, 0.57 | 0.9, missed |
+| scale-1024 | The same | The same | 1,205, 1,096, 1,059 | 1.94, 1.80, 1.66 | 3.0, missed |
+| malloc-1024 | 1,078, 1,158, 771 | 729, 959, 791 | 1,711, 1,236, 1,117 | 2.35, 1.29, 1.41 | 2.0, missed |
+| main-links | 127, 207, 77.2 | 154, 100, 75.1 | –, 80.4, 72.5 | –, 0.80, 0.97 | 0.93, met in one round |
+| main-slow-node | 261, 230, 220 | 227, 222, 221 | 233, 219, 220 | 1.03, 0.99, 1.00 | 0.93, met |
+| pencil-preload | 44.4, 27.5, 29.7 | –, 31.4, 20.6 | –, 20.5, 17.8 | –, 0.65, 0.86 | 1.0, missed |
+| late-8k | 4.44, 1.10, 2.31 | –, 0.933, 0.916 | –, 0.812, 0.798 | –, 0.87, 0.87 | 1.0, missed |
+| free-8k | 1.02, 1.46, 0.779 | –, 0.816, 0.735 | –, 0.641, 0.606 | –, 0.79, 0.82 | 1.35, missed |
+
+## Earlier in version 0.5.0
+
 Commit `407b685` and 0.4.1 (`9e31a9b`) took turns on one machine of 32 cores, by [this method](../docs/performance.md#method). Times are in ms, as the median and range of three
 rounds. *Gain* is 0.4.1's median over ours. *Ratio* is the round's best peer's time over ours, and the aim is for its median. No run was disturbed: waits for the host's
 cores were at most 0.12% of the processor time.
