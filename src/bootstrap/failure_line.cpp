@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -11,6 +10,7 @@
 
 #include "base/fd.hpp"
 #include "base/hash.hpp"
+#include "base/user_socket.hpp"
 #include "base/verdict_words.hpp"
 #include "settings/settings.hpp"
 
@@ -42,11 +42,8 @@ bool launcher_knows(const std::string& cause) {
 
 /// Of the processes that one parent started, only one at a time can bind this name.
 bool is_taken(const Fd& claim, const std::string& cause) {
-  sockaddr_un address{AF_UNIX, {}};
-  fmt::format_to(address.sun_path + 1, "landfall-{:016x}",
-                 hash_of(getppid(), std::hash<std::string>()(cause)));
-  return bind(claim.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
-         errno == EADDRINUSE;
+  const LocalName name(hash_of(getppid(), std::hash<std::string>()(cause)));
+  return bind(claim.get(), name.generic(), name.size) != 0 && errno == EADDRINUSE;
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ WriterLine::WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields
       "the writer of checkpoints on node {} has not answered for {}; the last checkpoint may not "
       "be on disk",
       job.node(), format_duration(patience_));
-  listener_ = listen_locally(address_);
+  listener_ = listen_locally(LocalName(address_));
   connect();  // A writer without a line would never learn of the job's end.
   start_writer();
 }
@@ -87,7 +87,8 @@ void WriterLine::await_hang_up() const {
 }
 
 void WriterLine::connect() {
-  Fd fresh = connect_locally(address_);
+  Fd fresh = connect_locally(LocalName(address_));
+  checked(fresh.get(), "reach this node's writer of checkpoints");
   // A signal handler may be using the number.
   if (!socket_ || ::dup3(fresh.get(), socket_.get(), O_CLOEXEC) < 0) socket_ = std::move(fresh);
   const Time deadline = clock_now() + patience_;

@@ -44,7 +44,7 @@ std::optional<JobReport> ask_any(const std::vector<std::string>& sockets) {
     const Time deadline = clock_now() + kLastPatience;
     for (const std::string& socket : sockets) {
       const Fd engine = connect_for_status(socket);
-      if (!engine || !peer_is_same_user(engine)) continue;
+      if (!engine) continue;
       if (auto job = read_answer(engine, clock_now() + patience)) return job;
       silent = peer_pid(engine);
       if (clock_now() >= deadline) break;

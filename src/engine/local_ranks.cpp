@@ -22,9 +22,9 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
   Duration patience = config.job.join_limit / 2;
   for (std::size_t arrived = 0;
        arrived < processes_.size() && await_input(listener, starter, patience);) {
-    Fd connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    Fd connection = accept_locally(listener);
     if (!connection && (errno == EMFILE || errno == ENFILE)) checked(-1, "accept a rank");
-    if (!connection || !peer_is_same_user(connection)) continue;
+    if (!connection) continue;
     await_input(connection, starter, patience);
     Parcel parcel = receive_parcel(connection, clock_now() + patience);
     const std::size_t local = std::strtoul(parcel.text.c_str(), nullptr, 10);

@@ -65,9 +65,9 @@ bool StatusService::has_client(Client::Stage stage) const {
 
 void StatusService::admit_client() {
   if (clients_.size() == kMostClients) return;
-  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
-  can_accept_ = socket || errno == EAGAIN;
-  if (!socket || !peer_is_same_user(socket)) return;
+  Fd socket = accept_locally(listener_, SOCK_NONBLOCK);
+  can_accept_ = socket || errno == EAGAIN || errno == EACCES;
+  if (!socket) return;
   const std::string greeting = std::string(own_version()) + '\n';
   clients_.push_back({std::move(socket), {}});
   append(clients_.back().unsent, std::as_bytes(std::span(greeting)));

@@ -29,10 +29,8 @@ Fd greet_engine(std::uint64_t listener, Place place, Memory& memory, Time deadli
   const std::string text = std::to_string(place.local) + (ordinary ? kWithProcessMemory : "");
   for (;;) {
     // The engine serves one connection at a time, so one that must wait makes way for the others.
-    Fd connection = connect_locally(listener);
-    if (!peer_is_same_user(connection)) {
-      throw Error(Code::startup, "the engine belongs to another user");
-    }
+    Fd connection = connect_locally(LocalName(listener));
+    checked(connection.get(), "reach this node's engine");
     const int error = send_parcel(connection, text, fds, clock_now() + kTurn);
     if (error != ETOOMANYREFS || clock_now() > deadline) return connection;
   }

@@ -168,7 +168,7 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology,
   announcement_.silence = settings.silence;
   randombytes_buf(&announcement_.key, sizeof announcement_.key);
   randombytes_buf(&announcement_.listener, sizeof announcement_.listener);
-  listener_ = listen_locally(announcement_.listener);
+  listener_ = listen_locally(LocalName(announcement_.listener));
 
   for (int i = 0; i <= topology.lanes; ++i) {
     BoundSocket bound = bind_socket(settings, rails, node, topology.first_engine_port() + i,

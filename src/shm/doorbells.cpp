@@ -16,9 +16,8 @@ Fd make_socket() {
 }
 
 void bind_to(const Fd& socket, std::uint64_t name) {
-  const sockaddr_un address = local_address(name);
-  checked(bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-          "bind a local socket");
+  const LocalName address(name);
+  checked(bind(socket.get(), address.generic(), address.size), "bind a local socket");
 }
 
 }  // namespace
@@ -41,8 +40,8 @@ void Doorbells::wake_rank(Bell& bell) {
 }
 
 void Doorbells::ring(std::uint64_t name) const {
-  const sockaddr_un address = local_address(name);
-  sendto(socket_.get(), "", 0, 0, reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  const LocalName address(name);
+  sendto(socket_.get(), "", 0, 0, address.generic(), address.size);
 }
 
 std::uint64_t Doorbells::name_of(int index) const {

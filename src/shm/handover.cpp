@@ -1,19 +1,15 @@
 #include "shm/handover.hpp"
 
-#include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
-#include <sys/un.h>
 
 #include <array>
 #include <cstring>
 #include <fstream>
-#include <optional>
 #include <thread>
 
 #include "base/clock.hpp"
 #include "base/valgrind.hpp"
-#include "shm/job_map.hpp"
 
 namespace landfall {
 namespace {
@@ -26,49 +22,7 @@ struct Envelope {
   msghdr message{nullptr, 0, &body, 1, control.data(), control.size(), 0};
 };
 
-Fd make_socket() {
-  return Fd(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), "create a local socket"));
-}
-
-std::optional<ucred> peer_of(const Fd& socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
-  return peer;
-}
-
 }  // namespace
-
-sockaddr_un local_address(std::uint64_t name) {
-  sockaddr_un address{AF_UNIX, {}};
-  fmt::format_to(address.sun_path + 1, "landfall-{:016x}", name);
-  return address;
-}
-
-Fd listen_locally(std::uint64_t name) {
-  Fd listener = make_socket();
-  const sockaddr_un address = local_address(name);
-  checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-          "bind the engine's local socket");
-  checked(listen(listener.get(), kMaxRanksPerNode), "listen on the engine's local socket");
-  return listener;
-}
-
-Fd connect_locally(std::uint64_t name) {
-  Fd connection = make_socket();
-  const sockaddr_un address = local_address(name);
-  const auto* generic = reinterpret_cast<const sockaddr*>(&address);
-  checked(TEMP_FAILURE_RETRY(connect(connection.get(), generic, sizeof address)),
-          "reach this node's engine");
-  return connection;
-}
-
-pid_t peer_pid(const Fd& socket) { return peer_of(socket).value_or(ucred{}).pid; }
-
-bool peer_is_same_user(const Fd& socket) {
-  const auto peer = peer_of(socket);
-  return peer && peer->uid == geteuid();
-}
 
 int send_parcel(const Fd& socket, const std::string& text, const std::vector<int>& fds,
                 Time deadline) {
@@ -109,7 +63,7 @@ Fd pidfd_of(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid,
 Fd own_pidfd() { return is_under_valgrind() ? Fd() : pidfd_of(getpid()); }
 
 Fd peer_pidfd(const Fd& socket) {
-  Fd pidfd = pidfd_of(peer_of(socket).value_or(ucred{}).pid);
+  Fd pidfd = pidfd_of(peer_pid(socket));
   if (errno != ESRCH) checked(pidfd.get(), "open a pidfd");
   return pidfd;
 }

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <sys/un.h>
-
 #include <string>
 #include <vector>
 
 #include "base/fd.hpp"
+#include "base/user_socket.hpp"
 #include "base/waiting.hpp"
 
 namespace landfall {
@@ -30,14 +29,6 @@ struct Parcel {
   std::string text;
   std::vector<Fd> fds;
 };
-
-/// Sockets in the abstract namespace, which leave nothing behind.
-sockaddr_un local_address(std::uint64_t name);
-Fd listen_locally(std::uint64_t name);
-Fd connect_locally(std::uint64_t name);
-bool peer_is_same_user(const Fd& socket);
-/// 0 if it is outside our PID namespace.
-pid_t peer_pid(const Fd& socket);
 
 /// Returns 0 or an errno. Linux refuses with ETOOMANYREFS while the user's processes together have
 /// more descriptors in flight than this one may open, so it keeps trying until the deadline.

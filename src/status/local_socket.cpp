@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <fstream>
+
+#include "base/user_socket.hpp"
 
 namespace landfall {
 namespace {
@@ -13,19 +13,7 @@ namespace {
 constexpr std::string_view kPrefix = "landfall-status-";
 constexpr std::size_t kDigits = 16;
 constexpr std::size_t kNameLength = kPrefix.size() + kDigits + 1 + kDigits;
-
-Fd make_socket() {
-  return Fd(checked(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
-                    "create a local socket"));
-}
-
-/// Binds or connects, in the abstract namespace.
-int use_name(decltype(&connect) call, const Fd& socket, const std::string& name) {
-  sockaddr_un address{AF_UNIX, {}};
-  const std::size_t length = name.copy(address.sun_path + 1, kNameLength);
-  return call(socket.get(), reinterpret_cast<const sockaddr*>(&address),
-              offsetof(sockaddr_un, sun_path) + 1 + length);
-}
+constexpr int kType = SOCK_STREAM | SOCK_NONBLOCK;
 
 }  // namespace
 
@@ -38,11 +26,7 @@ Fd listen_for_status(const JobKey& key) {
   // Another user could take a name that follows from those of the job's other engines.
   std::uint64_t own = 0;
   randombytes_buf(&own, sizeof own);
-  Fd listener = make_socket();
-  checked(use_name(bind, listener, fmt::format("{}{:016x}-{:016x}", kPrefix, job, own)),
-          "bind the socket for `landfall status`");
-  checked(listen(listener.get(), SOMAXCONN), "listen for `landfall status`");
-  return listener;
+  return listen_locally(LocalName(fmt::format("{}{:016x}-{:016x}", kPrefix, job, own)), kType);
 }
 
 std::map<std::string, std::vector<std::string>> list_status_sockets() {
@@ -59,9 +43,6 @@ std::map<std::string, std::vector<std::string>> list_status_sockets() {
   return jobs;
 }
 
-Fd connect_for_status(const std::string& name) {
-  Fd connection = make_socket();
-  return use_name(connect, connection, name) == 0 ? std::move(connection) : Fd();
-}
+Fd connect_for_status(const std::string& name) { return connect_locally(LocalName(name), kType); }
 
 }  // namespace landfall

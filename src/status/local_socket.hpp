@@ -18,7 +18,7 @@ Fd listen_for_status(const JobKey& key);
 
 /// The names of the sockets in this network namespace, by a number that all engines of a job share.
 std::map<std::string, std::vector<std::string>> list_status_sockets();
-/// Empty if nobody listens there, or too many have called. It does not wait.
+/// Empty if this user does not listen there, or too many have called. It does not wait.
 Fd connect_for_status(const std::string& name);
 
 }  // namespace landfall

@@ -1,6 +1,7 @@
 #include <sys/syscall.h>
 
 #include <future>
+#include <random>
 
 #include "harness.hpp"
 #include "runtime/engine_start.hpp"
@@ -41,7 +42,10 @@ class GreetsFirst final : public Bootstrap {
   void greet(std::uint64_t listener) {
     const Fd memory = make_memory_file("another-user", 16 << 20);
     const Fd self = own_pidfd();
-    ASSERT_TRUE(as_another_user([&] { connection_ = connect_locally(listener); }));
+    const LocalName name(listener);
+    connection_ = Fd(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+    ASSERT_TRUE(as_another_user(
+        [&] { EXPECT_EQ(connect(connection_.get(), name.generic(), name.size), 0); }));
     EXPECT_EQ(send_parcel(connection_, "0", {memory.get(), self.get()}), 0);
   }
 
@@ -59,6 +63,16 @@ TEST(AnotherUser, GetsNothingFromTheEngineAndTheJobStarts) {
   EXPECT_TRUE(wait_readable(connection, clock_now())) << "the engine should have hung up";
   const Parcel answer = receive_parcel(connection, clock_now());
   EXPECT_TRUE(answer.text.empty() && answer.fds.empty());
+}
+
+TEST(AnotherUser, GetsNoConnectionByTakingAFreeName) {
+  const LocalName name(std::uint64_t{std::random_device()()} << 32 | getpid());
+  Fd listener;
+  if (!as_another_user([&] { listener = listen_locally(name); }))
+    GTEST_SKIP() << "only root can take another user's id";
+  const Fd connection = connect_locally(name);
+  EXPECT_EQ(errno, EACCES);
+  EXPECT_FALSE(connection);
 }
 
 }  // namespace

@@ -51,9 +51,10 @@ void Desk::listen(Duration timeout) {
   for (std::optional<std::uint64_t> known; known != orders_.confirmed + requests_.size();) {
     known = orders_.confirmed + requests_.size();
     while (wait_readable(listener_, clock_now())) {
-      Fd socket(
-          checked(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept a rank"));
-      if (peer_is_same_user(socket)) lines_.push_back({std::move(socket)});
+      Fd socket = accept_locally(listener_);
+      if (!socket && errno == EACCES) continue;
+      checked(socket.get(), "accept a rank");
+      lines_.push_back({std::move(socket)});
     }
     for (Line& line : lines_) read(line);
   }
