@@ -21,6 +21,39 @@ Two launchers at once handed on 256 MiB each in 1.0 s, and 1 GiB each in 2.8 to 
 | Once a leaver is gone, every launcher knows what its heir has. | After a cut, the leaver's last word came first, and the checkpoint was called lost. The 3 s before that verdict now begin anew. |
 | A coordinator may go once its own pieces are safe. | Followers whose signals came later found no heir. It now stays until none has needed one for 1 s. |
 
+## When no launcher stays
+
+**Problem.** A quick rolling restart [lost the checkpoint in silence](bugs/rolling-restart-loses-checkpoint.md). Two wishes seemed to conflict. A successor that meets a leaving launcher must go on with its run.
+But where each machine starts the next run as soon as its launcher of a cancelled one has exited, that run must not get the old checkpoint, even under the same id.
+
+| Option | Verdict |
+|---|---|
+| Compare the launchers' command lines (`c31c09b7`) | A guess, and wrong where they differ by machine. Removed. |
+| Always wait for a successor | Every cancel would take 3 s more. Not built. |
+| Let the vote record forbid a fresh start | A job that was cancelled one launcher at a time would block its id until the file is removed. Not built. |
+| Always take over, and let the restore tell whose checkpoint it is | The quickest launchers of a cancelled job have taken their pieces with them, so the next run would fail. Not built. |
+| **Wait only if some launcher has exited, and otherwise exit together** | Chosen. The next run then meets no launcher of the last, so the conflict is gone. |
+
+A leaver that hears none that stays calls itself stranded, and waits. If a coordinator hears that of every node rank, no launcher has exited, so none has a successor, and the job ends at once.
+Otherwise it waits 3 s, the time in which any live launcher is taken to be heard. Each launcher then says its last word, and exits once those that it hears have said theirs. Coordinators say theirs after their followers.
+
+`--theme rolling` demands that the job finishes from its checkpoint. Before the change, 13 of its first 30 schedules failed, and 8 of 30 with followers. Now 6,000 of each pass.
+
+| Wrong guess | What showed it |
+|---|---|
+| A successor is idle. | Seed 149: all had accepted a plan with the leaver in it, and so were no heirs. |
+| A launcher that is heard to be leaving has not exited. | Seed 208: a spare's last word was late, and its successor had been started. Hence the word "stranded". |
+| A spare may exit at once. | On paper: nearly every cancel of a job with spares would then take 3 s. It stays for up to 1 s. |
+| The simulator shows that a cancel is quick. | It passes statuses unencoded, and the encoding lacked the new field. Real cancels took 3.1 s. They now take 0.4 to 0.5 s at 3 to 26 launchers, as before. |
+
+**What is left.** A first attempt needs launchers none of which has heard a launcher of the run before its last word. So the job can begin afresh only if no successor was heard by then, which leaves two cases:
+
+- Every launcher got its signal before any had exited. That is how a job is cancelled.
+- No successor was heard within 3 s of the last signal. It had not been started, or could not be reached.
+
+In both, all memory is gone with the old launchers, and they say which checkpoint ends and name `--checkpoint-dir`. A successor that is heard later, while some still have ranks, gets
+the pieces that remain. The job then goes on or fails with an error. So a job that is cancelled one launcher at a time, with the next run started at once under the same id, is a rolling restart.
+
 ## A machine that stays slow
 
 [Engines find it](../docs/status.md#a-machine-that-stays-slow). To fail the attempt at once would repeat the steps since the last checkpoint. To fail it as the launcher hears of the next one would give the program an error,

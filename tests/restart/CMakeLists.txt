@@ -164,7 +164,7 @@ set_property(TEST restart.checkpoints.Spares restart.checkpoints.Memory restart.
 set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
 add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn OldHolders Lenders
                   EarlierHolders Finishers ReplacedPairs Rivals Hosts)
-add_restart_tests(shutdowns Holders Pairs Members Followers Links Heirs)
+add_restart_tests(shutdowns Holders Pairs Members Rolling Followers Links Heirs)
 add_restart_tests(pace Moves Stalls)
 set_tests_properties(restart.pace.Moves PROPERTIES LABELS no-sanitizer)
 add_restart_tests(followers Lines Losses StandIns Racks Pairs Outages Endings Twins Proxies)

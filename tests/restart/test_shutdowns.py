@@ -1,10 +1,13 @@
 """Launchers that are told to end hand on their pieces first."""
 
+import re
 import signal
 import subprocess
 
 from harness import BIN, wait_for
 from machines import MachinesTest, main_in_a_sandbox
+
+LOSS = "checkpoint of step 1 ends with the last launcher.*--checkpoint-dir"
 
 
 class ShutdownsTest(MachinesTest):
@@ -89,6 +92,40 @@ class Members(ShutdownsTest):
         self.all_restore()
 
 
+class Rolling(ShutdownsTest):
+    NODES, SPARES = 2, 0
+
+    def boot_own_line(self, machine):
+        """The shell's $0 makes the command lines differ by machine."""
+        self.boot(machine, "--max-restarts 2", "sh", "-c", 'exec "$@"', f"on{machine}",
+                  BIN / "saving_rank", "restore", "save=1#0", "await_error#0", "await_file=go")
+
+    def start_job(self):
+        for machine in range(self.NODES):
+            self.boot_own_line(machine)
+        self.await_text("saved 1", self.NODES)
+
+    def test_the_last_waits_for_a_successor_that_it_has_not_met(self):
+        self.start_job()
+        self.tell_to_end(1)
+        self.await_exits(1)
+        self.signal_all(0, signal.SIGSTOP, "landfall-keeper")
+        self.boot_own_line(1)
+        wait_for(lambda: f":{self.PORT + 1}" in self.inside(1, "ss -Hltn"), "the successor")
+        self.tell_to_end(0)
+        self.await_exits(0)
+        self.boot_own_line(0)
+        self.all_restore()
+        self.assertNotIn("--checkpoint-dir", self.text)
+
+    def test_the_last_says_what_ends_if_no_successor_comes(self):
+        self.start_job()
+        for machine in (1, 0):
+            self.tell_to_end(machine)
+            self.await_exits(machine)
+        self.assertEqual(len(re.findall(LOSS, self.text)), 1, self.text)
+
+
 class Followers(ShutdownsTest):
     NODES, SPARES = 8, 5  # Launchers 0, 4 and 8 are coordinators, and 2 and 5 hold one piece.
 
@@ -102,6 +139,7 @@ class Followers(ShutdownsTest):
         self.start_job(words=1000, options="--silence 100s --startup-timeout 100s")
         self.tell_to_end(*self.launchers)
         self.await_exits(*self.launchers)
+        self.assertRegex(self.text, LOSS)
 
 
 class Links(ShutdownsTest):

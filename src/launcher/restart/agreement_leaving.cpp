@@ -8,7 +8,8 @@
 namespace landfall {
 
 void AttemptAgreement::note_shutdown() {
-  if (!std::exchange(self_.is_leaving, true)) heir_seen_at_ = handed_at_ = heir_wanted_at_ = awake_;
+  if (!std::exchange(self_.is_leaving, true))
+    told_to_end_at_ = heir_seen_at_ = handed_at_ = heir_wanted_at_ = awake_;
   has_news_ = true;
 }
 
@@ -35,14 +36,37 @@ bool AttemptAgreement::hears_a_member_that_stays() const {
                              [&](const Status* each) { return place_of(each->id()) >= 0; });
 }
 
+/// Whether every launcher was told to end before any has exited, so that none has a successor. One
+/// that is not stranded may have exited since its last word.
+bool AttemptAgreement::is_cancelled() const {
+  std::set<int> told;
+  for (const Peer* each : roster_.present()) {
+    if (each->status.will.is_stranded) told.insert(each->status.launcher);
+  }
+  return std::ssize(told) == launchers();
+}
+
+/// A successor that has just been started could take the pieces, so it gets time to be heard.
+void AttemptAgreement::judge_whether_all_leave() {
+  const bool is_stranded = self_.is_leaving && self_.run != 0 && list_stayers().empty();
+  has_news_ |= std::exchange(self_.will.is_stranded, is_stranded) != is_stranded;
+  if (!is_stranded) stayer_seen_at_ = awake_;
+  const auto may_hold_pieces = [](const Peer* each) {
+    return each->status.phase != LauncherPhase::idle || !each->status.holdings.empty();
+  };
+  const bool all_leave =
+      is_stranded && self_.role == Role::coordinator &&
+      (self_.will.all_leave || is_cancelled() || awake_ - stayer_seen_at_ >= kSettling ||
+       std::ranges::none_of(roster_.present(), may_hold_pieces));
+  has_news_ |= std::exchange(self_.will.all_leave, all_leave) != all_leave;
+}
+
 /// Each gets one of those that hold the least, so a spare if there is one.
 void AttemptAgreement::offer_heirs() {
   Will& will = self_.will;
   const auto before = std::exchange(will.offers, {});
-  will.all_leave = false;
   if (self_.role == Role::follower || self_.run == 0 || !hears_a_leaver()) return;
   const Launchers stayers = list_stayers();
-  will.all_leave = stayers.empty() && self_.role == Role::coordinator;
   std::map<std::uint64_t, std::size_t> loads;
   for (const Peer* each : roster_.present()) {
     const Status& status = each->status;
@@ -108,15 +132,34 @@ bool AttemptAgreement::runs_without_this_one() const {
   return runs;
 }
 
+bool AttemptAgreement::hears_that_all_leave() const {
+  return list_stayers().empty() && std::ranges::any_of(roster_.all(), [&](const auto& each) {
+           return each.second.status.will.all_leave && each.second.heard_at >= told_to_end_at_;
+         });
+}
+
+void AttemptAgreement::give_up_checkpoint() {
+  Launchers reaped;
+  for (const auto& [id, peer] : roster_.all()) {
+    const Status& status = peer.status;
+    if (status.run == self_.run && (status.phase == LauncherPhase::idle || is_final(status.phase)))
+      reaped.push_back(&status);
+  }
+  last_checkpoint_ = choose_base(reaped);
+}
+
 void AttemptAgreement::wait_to_leave() {
   hold_wait();
   const auto time_since = [&](Duration then) { return awake_ - std::max(then, phase_since_); };
-  const auto tells_that_all_leave = [](const auto& each) {
-    return each.second.status.will.all_leave;
+  const bool all_leave = hears_that_all_leave();
+  // Followers do not hear each other, so a coordinator's last word tells them that all have left.
+  const auto is_a_leaving_follower = [](const Peer* each) {
+    return each->status.is_leaving && each->status.role != Role::coordinator;
   };
-  const bool job_ends =
-      !may_restart() ||
-      (list_stayers().empty() && std::ranges::any_of(roster_.all(), tells_that_all_leave));
+  if (all_leave && self_.role == Role::coordinator && time_since(handed_at_) < rules_.patience &&
+      std::ranges::any_of(roster_.present(), is_a_leaving_follower))
+    return;
+  const bool job_ends = !may_restart() || all_leave;
   const bool is_overdue = time_since(heir_seen_at_) >= rules_.silence + kCallingAgain;
   const bool is_needless = (self_.history.ballot == 0 && self_.inherited_histories.empty()) ||
                            (!heir() && runs_without_this_one());
@@ -125,12 +168,19 @@ void AttemptAgreement::wait_to_leave() {
   if (!will.is_settled && (job_ends || is_needless || is_hopeless)) {
     will.heir = {};
     will.is_settled = has_news_ = true;
+    if (!is_needless && may_restart() && will.is_stranded) give_up_checkpoint();
   }
   if (is_overdue && heir()) note_answer(HeirAnswer::refuses);
   // Followers get their heirs from a coordinator, and their signals may come after its own.
   const bool is_needed = self_.role == Role::coordinator && rules_.coordinators < launchers() &&
                          self_.run != 0 && awake_ < heir_wanted_at_ + kShutdownSpread;
-  if (will.is_settled && (job_ends || !is_needed)) end(LauncherPhase::left, "");
+  // If a spare exited before the others had their signals, they would wait for its successor.
+  const bool is_early = is_needless && will.heir.incarnation == 0 && self_.run != 0 &&
+                        awake_ < told_to_end_at_ + kShutdownSpread;
+  const bool stays = is_needed || is_early || (will.is_stranded && !is_overdue);
+  if (!will.is_settled || (stays && !job_ends)) return;
+  leaves_with_all_ = all_leave;
+  end(LauncherPhase::left, "");
 }
 
 std::optional<LauncherId> AttemptAgreement::heir() const {

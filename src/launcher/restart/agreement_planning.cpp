@@ -263,7 +263,8 @@ std::vector<int> AttemptAgreement::unmet_spares() const {
   std::vector<int> unmet;
   for (int launcher = rules_.places; launcher < launchers(); ++launcher) {
     const Status& status = roster_.best(launcher).status;
-    if (status.incarnation == 0 || status.run != 0) unmet.push_back(launcher);
+    if (status.incarnation == 0 || status.run != 0 || status.heard_of_run != 0)
+      unmet.push_back(launcher);
   }
   return unmet;
 }

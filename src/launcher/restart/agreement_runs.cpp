@@ -121,8 +121,6 @@ void AttemptAgreement::remember_run(const Status& peer) {
   }
   // These keep no job going, and this launcher may be early for the next one.
   if (peer.phase == LauncherPhase::left || peer.phase == LauncherPhase::done) return;
-  // One that is still leaving may have a checkpoint to hand on, but not to another command line.
-  if (peer.is_leaving && peer.command != self_.command) return;
   if ((peer.caught_up || !peer.inherited_histories.empty()) && self_.heard_of_run == 0) {
     self_.heard_of_run = peer.run;
     has_news_ = true;

@@ -25,7 +25,6 @@ AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials&
       last_advance_(now) {
   self_.vote = credentials.inherited;
   self_.vouches = credentials.vouches;
-  self_.command = rules.command;
 }
 
 int AttemptAgreement::place_of(const LauncherId& id) const {
@@ -43,6 +42,12 @@ bool AttemptAgreement::may_restart() const {
 }
 
 bool AttemptAgreement::is_over() const {
+  // Otherwise this machine's next launcher would meet one that is still leaving, and join its run.
+  if (leaves_with_all_ && awake_ - phase_since_ < rules_.patience) {
+    return std::ranges::none_of(roster_.present(), [&](const Peer* each) {
+      return each->status.is_leaving && !each->has_exited() && roster_.expects(each->status.id());
+    });
+  }
   const bool has_failed = self_.phase == LauncherPhase::failed && self_.run != 0;
   if (self_.phase != LauncherPhase::succeeded && !has_failed) return is_final(self_.phase);
   if (self_.is_leaving || self_.history.ballot < self_.newest_ballot ||
@@ -175,6 +180,7 @@ void AttemptAgreement::step() {
   roster_.advance(awake_, std::move(first_nodes));
   if (awaits_silence_limit()) hold_wait();
   if (is_final(self_.phase)) return;
+  judge_whether_all_leave();
   offer_heirs();
   if (self_.is_leaving && !self_.will.is_settled) choose_heir();
 

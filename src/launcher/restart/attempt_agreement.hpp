@@ -24,9 +24,8 @@ struct AttemptRules {
   Duration patience{};  ///< How long to wait for those that an attempt needs.
   /// Engines use the ports of --port, so a firewall may pass them and drop the launchers' probes.
   bool has_fixed_ports = false;
-  bool has_disk = false;      ///< The job goes on from --checkpoint-dir if its memory is lost.
-  Duration step_timeout{};    ///< 0 for none.
-  std::uint64_t command = 0;  ///< As in Status.
+  bool has_disk = false;    ///< The job goes on from --checkpoint-dir if its memory is lost.
+  Duration step_timeout{};  ///< 0 for none.
   /// The standing ones. One is enough to restart, and the loss of a quarter of the ranks in a row
   /// leaves two. In a small job followers would save too little.
   int coordinators = places + spares <= 6 ? places + spares : 3;
@@ -121,6 +120,8 @@ class AttemptAgreement {
   bool may_inherit_from(const LauncherId& id) const;
   /// All pieces of that launcher have come, and are among these.
   void note_inheritance(const LauncherId& from, std::vector<Holding> holdings);
+  /// Once it has left with no heir, and heard of nobody who stays: the checkpoint, if there is one.
+  const Checkpoint& last_checkpoint() const { return last_checkpoint_; }
 
   void advance(Time now);
   Time deadline() const;
@@ -239,9 +240,13 @@ class AttemptAgreement {
   Launchers list_stayers() const;
   bool hears_a_leaver() const;
   bool hears_a_member_that_stays() const;
+  bool is_cancelled() const;
+  void judge_whether_all_leave();
   void offer_heirs();
   void choose_heir();
   bool runs_without_this_one() const;
+  bool hears_that_all_leave() const;
+  void give_up_checkpoint();
   void wait_to_leave();
 
   void list_spares();
@@ -271,6 +276,7 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
+  bool leaves_with_all_ = false;
   bool is_input_repeatable_ = true;
   bool was_cut_ = false;  ///< In this wait, holders have been missing or the data network down.
   bool have_ranks_started_ = false;  ///< Here, in the attempt of the history.
@@ -279,6 +285,7 @@ class AttemptAgreement {
   std::optional<Duration> outage_since_;
   std::optional<Quitter> quitter_;
   std::optional<Loan> loan_;
+  Checkpoint last_checkpoint_;
   Prospect last_prospect_;  ///< From before any launcher gave up on this wait.
 
   // Times count only while this launcher runs, so that its own pause makes nobody absent.
@@ -291,6 +298,8 @@ class AttemptAgreement {
   Duration offered_at_{};
   Duration stepped_at_{};
   std::optional<Duration> paced_since_;  ///< When this attempt first had a pace.
+  Duration told_to_end_at_{};
+  Duration stayer_seen_at_{};
   Duration heir_wanted_at_{};  ///< When it last heard of any launcher with pieces to hand on.
   Duration heir_seen_at_{};    ///< When an heir was last chosen, given up, or heard to take more.
   Duration handed_at_{};       ///< Only the last of these.

@@ -28,23 +28,6 @@ const History& latest_history(const Launchers& idle) {
   return *std::ranges::max(list_histories(idle), {}, &History::ballot);
 }
 
-/// A confirmed checkpoint was stored by every member of its attempt. So the oldest that any of them
-/// stored last is no older than the last confirmed one, and is on all of them.
-Checkpoint choose_base(const Launchers& idle) {
-  Checkpoint base = latest_history(idle).stored;
-  // If that is an earlier attempt's, a member of that one may know that it was never confirmed.
-  for (std::uint32_t ballot = latest_history(idle).ballot;; ballot = base.id.ballot) {
-    for (const History* each : list_histories(idle)) {
-      if (each->ballot == ballot && each->stored.id < base.id) base = each->stored;
-    }
-    if (base.id.ballot >= ballot || !base.exists()) break;
-  }
-  for (const History* each : list_histories(idle)) {
-    if (each->stored.id == base.id) base.sequel.merge(each->stored.sequel);
-  }
-  return base;
-}
-
 const Holding* holding_of(const Status& status, const Checkpoint& base) {
   const auto found = std::ranges::find(status.holdings, base.origin(), &Holding::origin);
   return found == status.holdings.end() ? nullptr : &*found;
@@ -427,6 +410,23 @@ bool ran_on_doubtful_link(const Launchers& idle) {
 }
 
 }  // namespace
+
+/// A confirmed checkpoint was stored by every member of its attempt. So the oldest that any of them
+/// stored last is no older than the last confirmed one, and is on all of them.
+Checkpoint choose_base(const Launchers& idle) {
+  Checkpoint base = latest_history(idle).stored;
+  // If that is an earlier attempt's, a member of that one may know that it was never confirmed.
+  for (std::uint32_t ballot = latest_history(idle).ballot;; ballot = base.id.ballot) {
+    for (const History* each : list_histories(idle)) {
+      if (each->ballot == ballot && each->stored.id < base.id) base = each->stored;
+    }
+    if (base.id.ballot >= ballot || !base.exists()) break;
+  }
+  for (const History* each : list_histories(idle)) {
+    if (each->stored.id == base.id) base.sequel.merge(each->stored.sequel);
+  }
+  return base;
+}
 
 Prospect plan_attempt(const Launchers& idle, int places, int spares,
                       const std::vector<Member>& previous) {

@@ -23,6 +23,9 @@ struct Prospect {
   bool is_loss() const { return lost.has_value(); }
 };
 
+/// The checkpoint that these launchers would restore. They must have reaped their ranks.
+Checkpoint choose_base(const std::vector<const Status*>& idle);
+
 /// Chooses the checkpoint to restore, and a launcher for each place. `idle` is sorted by launcher,
 /// and may have twins, of which a plan takes one. `previous` is the members of the last attempt, if
 /// the caller knows them.

@@ -10,7 +10,6 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
-#include "base/hash.hpp"
 #include "base/log.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
@@ -59,8 +58,6 @@ RankProgress progress_of(const Launch& launch, const Outcome& outcome) {
 
 /// A launcher that runs all nodes is the only member, and needs no spare.
 AttemptRules rules_for(const Launch& launch, const Settings& settings) {
-  std::uint64_t command = 0;
-  for (const std::string& word : launch.command) command = hash_text(word, command);
   return {.places = launch.seat ? launch.layout.nodes() : 1,
           .spares = launch.seat ? launch.restarts.spare_nodes : 0,
           .max_restarts = launch.restarts.max_restarts,
@@ -68,8 +65,7 @@ AttemptRules rules_for(const Launch& launch, const Settings& settings) {
           .patience = settings.startup_timeout,
           .has_fixed_ports = settings.port != 0,
           .has_disk = !settings.checkpoint_dir.empty(),
-          .step_timeout = launch.restarts.step_timeout,
-          .command = command};
+          .step_timeout = launch.restarts.step_timeout};
 }
 
 Launch at_place(Launch launch, int place) {
@@ -418,7 +414,13 @@ class Restarter {
   int conclude() const {
     const Status& status = agreement_.status();
     if (status.phase == LauncherPhase::succeeded) return 0;
-    if (status.cause.empty()) {
+    if (const Checkpoint& last = agreement_.last_checkpoint(); last.exists() && !rules_.has_disk) {
+      log_line(
+          "this launcher leaves after {}, and hears of none that stays. The checkpoint of step {} "
+          "ends with the last launcher, and those that start later begin afresh. To keep "
+          "checkpoints, use --checkpoint-dir",
+          signal_name(interrupt_), last.step);
+    } else if (status.cause.empty()) {
       const LauncherId& heir = status.will.heir;
       log_line("this launcher leaves after {}; the others go on if they can{}",
                signal_name(interrupt_),

@@ -252,9 +252,10 @@ struct Will {
   LauncherId heir;           ///< Without an incarnation while it has none.
   Incarnations passed_over;  ///< They have refused, or have not answered.
   bool is_settled = false;   ///< The heir has all pieces, or none is sought any more.
+  bool is_stranded = false;  ///< It hears none that stays, and so waits for `all_leave`.
   // What a launcher that is no follower concludes for all.
   std::map<std::uint64_t, LauncherId> offers;  ///< Heirs for those that leave and have none.
-  bool all_leave = false;
+  bool all_leave = false;  ///< None stays, and no successor is awaited. So the job ends.
 };
 
 /// A launcher's whole state, so that each one replaces the last and any may be lost.
@@ -278,7 +279,6 @@ struct Status {
   bool is_stalled = false;     ///< Its ranks have finished no step for --step-timeout.
   bool is_in_doubt = false;    ///< It has left a job that may have succeeded.
   bool has_lost_name = false;  ///< It is launcher 0, and the rendezvous name points elsewhere now.
-  std::uint64_t command = 0;   ///< A hash of its program and arguments.
   Vote vote;
   std::shared_ptr<const Roll> roll = std::make_shared<Roll>();  ///< The newest it has heard of.
   bool vouches = false;  ///< The operator has said that every replaced launcher is dead.
@@ -312,8 +312,8 @@ struct Status {
   }
   /// Whether it has started during that run, has met it under way, and waits for a place in it.
   bool has_returned_to(std::uint64_t some_run) const {
-    return run == 0 && some_run != 0 && heard_of_run == some_run && phase == LauncherPhase::idle &&
-           (ballot == 0 || vote.run == some_run);
+    return run == 0 && some_run != 0 && heard_of_run == some_run &&
+           phase <= LauncherPhase::accepted && (ballot == 0 || vote.run == some_run);
   }
   bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
 

@@ -25,6 +25,10 @@ add_test(NAME restart.simulator.shutdowns.followers
          COMMAND simulate-restarts --shutdowns --followers --count $<IF:$<CONFIG:Sanitize>,30,500>)
 add_test(NAME restart.simulator.shutdowns.twins
          COMMAND simulate-restarts --shutdowns --theme twins --count $<IF:$<CONFIG:Sanitize>,30,500>)
+add_test(NAME restart.simulator.rolling
+         COMMAND simulate-restarts --theme rolling --count $<IF:$<CONFIG:Sanitize>,10,300>)
+add_test(NAME restart.simulator.followers.rolling
+         COMMAND simulate-restarts --followers --theme rolling --count $<IF:$<CONFIG:Sanitize>,6,150>)
 add_test(NAME restart.simulator.slow
          COMMAND simulate-restarts --theme slow --count $<IF:$<CONFIG:Sanitize>,10,200>)
 add_test(NAME restart.simulator.followers.slow
@@ -33,6 +37,7 @@ set_tests_properties(restart.simulator restart.simulator.twins restart.simulator
                      restart.simulator.followers restart.simulator.followers.twins
                      restart.simulator.shutdowns restart.simulator.shutdowns.followers
                      restart.simulator.shutdowns.twins restart.simulator.slow restart.simulator.followers.slow
+                     restart.simulator.rolling restart.simulator.followers.rolling
                      restart.simulator.followers.data restart.simulator.coordinators PROPERTIES
                      LABELS "sim;no-tsan" TIMEOUT 300)
 
@@ -144,6 +149,8 @@ plant_in_launcher(heirs_forget_what_was_stored "P8: a job that could" planner.cp
                   "histories.push_back(&inherited)" "continue" --shutdowns)
 plant_in_launcher(handing_on_is_not_awaited "P8: a job that could" attempt_agreement.cpp
                   "if (news.is_leaving)" "if (false)" --shutdowns)
+plant_in_launcher(successors_are_not_awaited "P8: a job that could" agreement_leaving.cpp
+                  "std::ssize(told) == launchers()" "true" --theme rolling)
 
 # These show only where machines are slow, or ranks hang.
 plant_in_launcher(useless_moves_are_repeated "move: one that" agreement_pace.cpp

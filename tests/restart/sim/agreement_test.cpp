@@ -159,7 +159,31 @@ TEST(Shutdowns, OfAllLaunchersInTurnKeepTheCheckpoint) {
   }
 }
 
-/// The README lists this. The job may as well have been cancelled and submitted again.
+/// The ranks of launcher 1 take long to end. Of eight launchers, it is a follower.
+TEST(Shutdowns, OfAllAtOnceLetThemExitTogetherAndWithoutDelay) {
+  for (const int places : {3, 7}) {
+    Job job(5, false, places, 1);
+    const Checkpoint saved{{1, 1}, 40};
+    const auto reap = [&](int rank) {
+      job.fail(rank, {.stored = saved, .holdings = {{saved.id, rank, {rank}}}});
+    };
+    job.launchers[places].note_shutdown();
+    job.run_for(500ms);
+    for (int rank = 0; rank < places; ++rank) {
+      job.launchers[rank].note_shutdown();
+      if (rank != 1) reap(rank);
+    }
+    job.run_for(1s);
+    EXPECT_TRUE(std::ranges::none_of(job.launchers, &AttemptAgreement::is_over)) << places;
+    const std::string sent = encode(job.launchers[1].status());
+    EXPECT_TRUE(StatusReader(places, places + 1).read(sent).value().will.is_stranded);
+    reap(1);
+    job.run_for(100ms);
+    EXPECT_TRUE(std::ranges::all_of(job.launchers, &AttemptAgreement::is_over)) << places;
+    EXPECT_EQ(job.launchers[0].last_checkpoint().step, 40) << places;
+  }
+}
+
 TEST(Shutdowns, LetNoLauncherThatMeetsOnlyLeaversBeginAfresh) {
   Job job(5, false, 3, 0);
   for (int rank = 0; rank < 3; ++rank) {
@@ -169,6 +193,36 @@ TEST(Shutdowns, LetNoLauncherThatMeetsOnlyLeaversBeginAfresh) {
   }
   job.run_for(10s);
   EXPECT_FALSE(job.launchers.back().plan().is_first);
+}
+
+TEST(Shutdowns, LetNoMemberBeginAfreshOnceASpareThatMetALeaverHasGivenUp) {
+  Job job(5);
+  job.boot(3, true);
+  for (int rank = 0; rank < 4; ++rank) {
+    job.launchers[rank].note_shutdown();
+    if (rank < 3) job.fail(rank);
+  }
+  job.is_lost = [](const Status& news, int to) { return news.incarnation == 5 && to < 4; };
+  job.run_for(10s);
+  job.is_lost = [](const Status& news, int) { return news.incarnation < 5; };
+  for (int rank = 0; rank < 3; ++rank) job.boot(rank);
+  job.run_for(job.rules.patience + 10s);
+  ASSERT_EQ(job.phase(4), LauncherPhase::left);
+  EXPECT_TRUE(job.launchers.back().status().has_given_up());
+}
+
+/// The disk has a checkpoint, but no launcher that is left was in the last attempt.
+TEST(KnownIssues, ASpareThatOutlivesAllMembersKeepsTheJobFromItsDisk) {
+  Job job(5);
+  job.rules.has_disk = true;
+  job.is_lost = [](const Status& news, int to) { return news.incarnation <= 3 || to < 3; };
+  for (int rank = 0; rank < 3; ++rank) {
+    job.launchers[3].note_dead(job.launchers[rank].status().id());
+    const Credentials own{rank, job.launchers.size() + 1, job.launchers[rank].status().vote};
+    job.launchers.emplace_back(job.rules, own, RunId{"run"}, job.now);
+  }
+  job.run_for(job.rules.patience + 10s);
+  EXPECT_TRUE(job.launchers.back().status().cause.starts_with("too few launchers remember"));
 }
 
 }  // namespace

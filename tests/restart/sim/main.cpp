@@ -15,11 +15,10 @@ int main(int argc, char** argv) {
   bool has_followers = false;
   bool has_shutdowns = false;
   using restart_sim::Theme;
-  const std::map<std::string, Theme> themes{{"general", Theme::general},
-                                            {"twins", Theme::twins},
-                                            {"data", Theme::data},
-                                            {"slow", Theme::slow},
-                                            {"coordinators", Theme::coordinators}};
+  const std::map<std::string, Theme> themes{
+      {"general", Theme::general}, {"twins", Theme::twins},
+      {"data", Theme::data},       {"slow", Theme::slow},
+      {"rolling", Theme::rolling}, {"coordinators", Theme::coordinators}};
   std::string theme = "general";
   app.add_option("--theme", theme, "Which faults strike")->check(CLI::IsMember(themes));
   app.add_flag("--followers", has_followers, "Let only some launchers be coordinators");

@@ -14,6 +14,14 @@ bool World::has_leavers() const {
   });
 }
 
+void World::tell_to_end(int index) {
+  Machine& machine = machines_[index];
+  trace("{} is told to end", index);
+  machine.launcher->agreement.note_shutdown();
+  machine.has_input = true;
+  if (machine.launcher->program != nullptr) fail_ranks(machine, "interrupted");
+}
+
 /// In a job that must succeed, the network is whole, and a launcher that knows of the run stays.
 /// Followers may lose their coordinators, but only together with them, and while the job runs.
 void World::strike_with_shutdowns() {
@@ -31,15 +39,27 @@ void World::strike_with_shutdowns() {
   const int spared = must_succeed_ ? stayers[dice_.below(static_cast<int>(stayers.size()))] : -1;
   const double share = dice_.fraction();
   for (int index = 0; index < count_; ++index) {
-    Machine& machine = machines_[index];
-    if (index == spared || !machine.launcher || !dice_.chance(share)) continue;
-    trace("{} is told to end", index);
-    machine.launcher->agreement.note_shutdown();
-    machine.has_input = true;
-    if (machine.launcher->program != nullptr) fail_ranks(machine, "interrupted");
+    if (index != spared && machines_[index].launcher && dice_.chance(share)) tell_to_end(index);
   }
   whole_since_ = kNever;
   --faults_left_;
+  ++result_.faults;
+}
+
+void World::strike_in_turn() {
+  if (has_leavers() || faults_left_ <= 1) return;
+  if (unrolled_.empty()) {
+    if (!may_lose_memory()) return;
+    for (int index = 0; index < count_; ++index)
+      unrolled_.insert(unrolled_.begin() + dice_.below(index + 1), index);
+  }
+  // All at once would cancel the job.
+  int group = dice_.chance(0.7) ? 1 : 1 + dice_.below(count_ - 1);
+  for (; group > 0 && !unrolled_.empty(); --group, unrolled_.pop_back())
+    tell_to_end(unrolled_.back());
+  if (dice_.chance(0.2)) next_fault_ = now_ + dice_.up_to(2 * mean_gap_);
+  whole_since_ = kNever;
+  if (unrolled_.empty()) --faults_left_;
   ++result_.faults;
 }
 

@@ -22,7 +22,7 @@ std::string draw_layout(Dice& dice, int least_nodes) {
 World::World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t seed, bool traces)
     : theme_(theme),
       has_followers_(has_followers || theme == Theme::coordinators),
-      has_shutdowns_(has_shutdowns),
+      has_shutdowns_(has_shutdowns || theme == Theme::rolling),
       dice_(seed),
       outage_dice_(~seed),
       vote_dice_(landfall::hash_of(seed)),
@@ -354,7 +354,7 @@ void World::act_on_phase(int index, LauncherPhase before) {
 void World::exit_launcher(int index) {
   Machine& machine = machines_[index];
   if (machine.launcher->agreement.status().is_leaving && (must_succeed_ || dice_.chance(0.8)))
-    machine.boots_at = now_ + dice_.up_to(10s);
+    machine.boots_at = now_ + dice_.up_to(theme_ == Theme::rolling ? 300ms : 10s);
   lose_memory(index, true);
   if (machine.run + 1 < std::ssize(judges_)) {
     ++machine.run;

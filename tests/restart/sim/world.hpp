@@ -81,6 +81,9 @@ enum class Theme {
   /// Machines turn slow, or nodes do wherever they run, or the ranks hang. A spare may be broken.
   /// With an odd seed, any other fault may strike too.
   slow,
+  /// All launchers are told to end, one group after another, and each is started again as it exits.
+  /// The next group may get its signal before it has met any successor. The job must succeed.
+  rolling,
 };
 
 /// Runs the launchers of one job, with faults drawn from `seed`. Throws Violation. In some
@@ -160,7 +163,9 @@ class World {
 
   // In shutdowns.cpp.
   bool has_leavers() const;
+  void tell_to_end(int index);
   void strike_with_shutdowns();
+  void strike_in_turn();
   void hand_on(int index);
 
   Theme theme_;
@@ -197,6 +202,7 @@ class World {
   std::set<int> slow_places_;
   std::set<int> unhelped_places_;  ///< They have moved, and the job has been slow ever since.
   int last_left_ = 0;              ///< The machine.
+  std::vector<int> unrolled_;      ///< The machines that a rolling restart has yet to reach.
   bool has_hung_ = false;
   int faults_left_;
   int dead_cables_ = 0;
