@@ -44,6 +44,9 @@ inline constexpr const char* kJobLeftRequest = "job left";
 /// Fields: kind, rank, the rank whose lack of memory has just failed a call on all.
 inline constexpr const char* kShortageRequest = "shortage";
 
+/// Fields: kind, rank, the --checkpoint-dir that its Job uses, the Job's name, and a hash of how it
+/// found that folder, or 0.
+inline constexpr const char* kFolderRequest = "folder";
 /// Fields: kind, rank, why it may not use --checkpoint-dir. No restart would change that.
 inline constexpr const char* kFolderRefusedRequest = "folder refused";
 
@@ -56,7 +59,8 @@ using InputMark = std::array<std::uint64_t, 2>;
 inline constexpr const char* kClaimRequest = "claim";
 /// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored, an
 /// InputMark, the launchers' numbers for the run, the attempt and this launcher, and 1 if the job
-/// should leave this machine after its next checkpoint, or else 0.
+/// should leave this machine after its next checkpoint, or else 0. Then the last hash that a
+/// kFolderRequest gave.
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
@@ -70,13 +74,15 @@ inline constexpr const char* kConfirmedRequest = "confirmed";
 /// Fields: kind, rank. That checkpoint is confirmed, and the rank stops until it is killed.
 inline constexpr const char* kMovingRequest = "moving";
 /// Fields: kind, rank, job or nothing, its name, the rank's surroundings. A socket is attached, on
-/// which the launcher answers with one of the last three below.
+/// which the launcher answers with one of the last four below.
 inline constexpr const char* kFetchRequest = "fetch";
 
 /// Fields: kind.
 inline constexpr const char* kHeldAnswer = "held";
 /// Fields: kind.
 inline constexpr const char* kNothingAnswer = "nothing";
+/// Fields: kind. The Job has had a checkpoint, but the launchers have lost it.
+inline constexpr const char* kLostAnswer = "lost";
 /// Fields: kind, reason.
 inline constexpr const char* kRefusalAnswer = "refusal";
 /// Fields: kind, step, how many Pieces follow. They come in packets, each with their file attached.

@@ -1,5 +1,5 @@
 add_library(landfall_disk STATIC disk/drain.cpp disk/folder.cpp disk/format.cpp disk/posix_storage.cpp
-                                 disk/scribe.cpp disk/tenancy.cpp)
+                                 disk/scribe.cpp disk/tenancy.cpp disk/owners.cpp)
 target_link_libraries(landfall_disk PUBLIC landfall_base PRIVATE PkgConfig::ISAL)
 
 add_executable(landfall-writer disk/desk.cpp disk/writer.cpp)
@@ -8,7 +8,7 @@ set_target_properties(landfall-writer PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/landfall)
 
 add_library(landfall_checkpoint OBJECT area.cpp checkpoints.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
-                                       flush_fortran.cpp fortran_images.cpp fortran_units.cpp file_symbols.cpp
+                                       flush_fortran.cpp fortran_images.cpp fortran_units.cpp file_symbols.cpp input_watch.cpp
                                        null_fault.cpp registration.cpp disk_copies.cpp writer_line.cpp
                                        exit_status.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk

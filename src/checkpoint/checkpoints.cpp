@@ -94,11 +94,6 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
 
 void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   call_ = "checkpoint";
-  if (const int ranks = holder_.ranks().value_or(job_.size()); ranks != job_.size()) {
-    throw Error(
-        Code::mismatch,
-        fmt::format("checkpoint: this job has {} of the launcher's {} ranks", job_.size(), ranks));
-  }
   const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(arrays)};
   if (disk_) {
     disk_->open(DiskCopies::Purpose::save);
@@ -108,6 +103,7 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
+  attempt([&] { registration_.require_identity(); });
   attempt([&] { holder_.claim(); });
   catch_up();
   if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
@@ -210,6 +206,7 @@ void Checkpoints::commit(Offer checkpoint) {
   holder_.confirm(progress_.sequence);
   spare().sequence = progress_.sequence;
   confirmed_ = std::move(checkpoint);
+  loss_.clear();
   spare_ = 1 - spare_;
 }
 
@@ -235,7 +232,7 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
     is_missing[ranks + ward] = kept ? 0 : 1;
   }
   take_maxima(job_, is_missing);
-  fetch_missing(*offer, std::span(is_missing).first(ranks), own);
+  if (!fetch_missing(*offer, std::span(is_missing).first(ranks), own)) return restore(arrays);
 
   HeldPiece image = own.value_or(HeldPiece{});
   const bool sends = is_missing[ranks + job_.rank()] != 0;
@@ -276,7 +273,7 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
   std::vector<std::int32_t> is_missing(job_.size());
   is_missing[job_.rank()] = own ? 0 : 1;
   take_maxima(job_, is_missing);
-  fetch_missing(*offer, is_missing, own);
+  if (!fetch_missing(*offer, is_missing, own)) return saved_sizes();
   return read_sizes(own.value_or(HeldPiece{}));
 }
 
@@ -287,19 +284,40 @@ std::optional<Offer> Checkpoints::agree_on_offer() {
   catch_up();
   attempt([&] { offer = find_offer(); });
   agree(offer ? std::optional(offer->step) : std::nullopt);
-  if (disk_ && !offer) return disk_->load();
-  if (disk_) disk_->open(DiskCopies::Purpose::resume_from_memory);
+  if (!disk_) return offer;
+  if (offer) {
+    disk_->open(DiskCopies::Purpose::resume_from_memory);
+    return offer;
+  }
+  if (holder_.has_lost_checkpoint())
+    loss_ = "the last checkpoint is lost with the launchers that held it";
+  offer = disk_->load();
+  if (!offer && !loss_.empty()) give_up();
+  if (!offer) return offer;
+  // The restore makes it the launchers' checkpoint, which they keep under this Job's name.
+  attempt([&] { holder_.claim(); });
+  agree(offer->step);
   return offer;
 }
 
 std::optional<Offer> Checkpoints::find_offer() {
-  if (confirmed_) return confirmed_;
+  if (confirmed_ || !loss_.empty()) return confirmed_;
   return holder_.fetch();
 }
 
-void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
+void Checkpoints::give_up() const {
+  const std::string cause =
+      fmt::format("{}: {}{}", call_, loss_,
+                  disk_ && !confirmed_ && !disk_->has_loaded()
+                      ? ", and none has reached " + registration_.checkpoint_dir()
+                      : "");
+  job_.abort(cause);
+  throw Error(Code::startup, cause);
+}
+
+bool Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
                                 std::optional<HeldPiece>& own) {
-  if (std::ranges::count(is_missing, 1) == 0) return;
+  if (std::ranges::count(is_missing, 1) == 0) return true;
   const Team& world = job_.world();
   // Those that this rank can supply wait in the area that its wards' pieces may fill later.
   Area& staging = spare().kept;
@@ -336,11 +354,11 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
     offsets[rank] = rank;
   }
   if (!lost.empty()) {
-    const std::string cause =
-        fmt::format("{}: the checkpoint of step {} is lost: no intact copy is left for {}", call_,
-                    offer.step, name_all("rank", lost));
-    job_.abort(cause);
-    throw Error(Code::startup, cause);
+    loss_ = fmt::format("the checkpoint of step {} is lost: no intact copy is left for {}",
+                        offer.step, name_all("rank", lost));
+    // Within an attempt, the writers may still be at work. The next one goes back to the disk.
+    if (!disk_ || confirmed_ || disk_->has_loaded()) give_up();
+    return false;
   }
   const int source = supplier[job_.rank()];
   if (source >= 0) from[source] = 1;
@@ -358,6 +376,7 @@ void Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   agree(offer.step);
   exchange([&] { world.alltoallv(staging.bytes(), {to, offsets}, spare().own.bytes(), {from}); });
   if (source >= 0) own = place(mine, spare().own);
+  return true;
 }
 
 void Checkpoints::exchange(const std::function<void()>& collective) {

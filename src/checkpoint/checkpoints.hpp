@@ -48,8 +48,11 @@ class Checkpoints {
   void catch_up();
   std::optional<Offer> agree_on_offer();
   std::optional<Offer> find_offer();
-  /// Brings each rank that lacks its own piece the other copy, into the spare room.
-  void fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
+  /// Ends the job, since a checkpoint that was confirmed is nowhere to be had.
+  [[noreturn]] void give_up() const;
+  /// Brings each rank that lacks its own piece the other copy, into the spare room. If there is
+  /// none, it sets `loss_` and returns false.
+  bool fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
                      std::optional<HeldPiece>& own);
   /// Describes `own` to its keeper, and returns what `wards` describe.
   std::vector<CheckpointPiece> announce(std::optional<CheckpointPiece> own,
@@ -83,6 +86,7 @@ class Checkpoints {
   std::array<Room, 2> rooms_;
   int spare_ = 0;
   std::optional<Offer> confirmed_;
+  std::string loss_;          ///< Why the memory has no checkpoint, though one was confirmed.
   AttemptProgress progress_;  ///< As of the last commit, or of a later one by another Job.
   const char* call_ = "";
   std::optional<Error> error_;

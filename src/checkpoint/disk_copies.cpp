@@ -67,9 +67,12 @@ std::string DiskCopies::describe_stall(Duration waited) const {
 
 void DiskCopies::open(Purpose purpose) {
   if (is_open_) return;
+  // Node 0 may be a spare.
+  view_ = job_.world().allreduce(holder_.numbers().folder_view, Reduction::max);
   bool is_claimed = false;
   together_([&] { is_claimed = job_.rank() == 0 && claim(purpose); });
   is_claimed_ = on_any_rank(is_claimed);
+  holder_.note_folder(job_.world().allreduce(view_, Reduction::max));
   if (is_claimed_) {
     together_([&] {
       if (!is_first_on_node_ || job_.node() == 0) return;
@@ -91,13 +94,15 @@ bool DiskCopies::claim(Purpose purpose) {
   const Duration patience = purpose == Purpose::load   ? settings_.startup_timeout
                             : purpose == Purpose::save ? settings_.silence
                                                        : Duration();
-  const WriterLine::Answer answer = line_->ask(
-      disk::kOpen,
-      fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program, self.commands,
-                self.command, self.folder, self.input, numbers.run, numbers.attempt),
-      patience);
+  const WriterLine::Answer answer =
+      line_->ask(disk::kOpen,
+                 fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program,
+                           self.commands, self.command, self.folder, self.input, numbers.run,
+                           numbers.attempt, self.input_hash.value_or(0), view_),
+                 patience);
   if (answer.kind.empty() && purpose == Purpose::load)
     give_up(describe_stall(patience) + " (--startup-timeout)");
+  if (answer.kind == disk::kAnswer) view_ = number_at(answer.values, 1);
   if (answer.kind.empty() || answer.kind == disk::kAnswer) return answer.is_yes();
   refuse(answer.kind == disk::kRefused ? Code::mismatch : Code::invalid_argument,
          answer.values.at(0));

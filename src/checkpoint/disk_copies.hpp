@@ -62,6 +62,7 @@ class DiskCopies {
   bool is_open_ = false;
   bool has_ended_ = false;
   bool is_claimed_ = false;  ///< Whether the ranks know that node 0 has made its claim.
+  std::uint64_t view_ = 0;   ///< As in Tenancy, on rank 0.
   /// Holds a piece that was loaded, or one that two later checkpoints have overtaken on its way to
   /// the disk.
   Area aside_;

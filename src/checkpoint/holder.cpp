@@ -23,27 +23,26 @@ Holder::Holder(Job& job, const Registration& registration)
     : job_(job),
       registration_(registration),
       silence_(settings_from_environment().silence),
-      socket_(registration.socket()) {
+      socket_(registration.socket()),
+      holds_(socket_ >= 0 &&
+             (!registration.job().empty() || registration.checkpoint_dir().empty())) {
   const std::uint64_t mine = hash_text(registration.name());
   // The largest of a value and of its complement give its range.
   const std::uint64_t has_folder = registration.checkpoint_dir().empty() ? 0 : 1;
-  std::array range{mine, ~mine, has_folder, ~has_folder};
+  const std::uint64_t is_empty = has_empty_checkpoint_dir() ? 1 : 0;
+  std::array range{mine, ~mine, has_folder, ~has_folder, is_empty};
   job.world().allreduce(range, Reduction::max);
   if (range[2] != ~range[3]) {
     throw Error(
         Code::mismatch,
         "only some of the ranks have LANDFALL_CHECKPOINT_DIR: give it to all, as with `mpirun -x`");
   }
+  if (range[4] != 0) throw Error(Code::invalid_argument, kEmptyCheckpointDir);
   if (range[0] == ~range[1]) return;
   throw Error(Code::mismatch,
               fmt::format("the ranks disagree on the job's name, which is '{}' here: give set_name "
                           "the same on all",
                           registration.name()));
-}
-
-std::optional<int> Holder::ranks() const {
-  if (socket_ < 0) return std::nullopt;
-  return registration_.ranks();
 }
 
 void Holder::give_up(const std::string& reason) const {
@@ -101,7 +100,15 @@ void Holder::flush() const {
 }
 
 void Holder::claim() {
-  if (socket_ < 0 || has_claimed_) return;
+  if (!holds_ || has_claimed_) return;
+  if (registration_.job().empty()) {
+    const std::string reason = fmt::format(
+        "is in a job that has {} of the launcher's {} ranks. Such a job restarts only from the "
+        "disk: add --checkpoint-dir, or leave out --max-restarts",
+        job_.size(), registration_.ranks());
+    note_refusal(reason);
+    throw Error(Code::mismatch, reason);
+  }
   const Fields answer =
       unpack(receive(ask(kClaimRequest, {registration_.job(), registration_.name()})).bytes);
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
@@ -109,7 +116,7 @@ void Holder::claim() {
 }
 
 AttemptProgress Holder::progress() const {
-  if (socket_ < 0) return {};
+  if (!holds_) return {};
   const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
   const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
   return {number(0), {number(1), number(2)}, number(6) != 0};
@@ -119,11 +126,16 @@ LauncherNumbers Holder::numbers() const {
   if (socket_ < 0) return {};
   const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
   const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
-  return {number(3), number(4), number(5)};
+  return {number(3), number(4), number(5), number(7)};
+}
+
+void Holder::note_folder(std::uint64_t view) const {
+  tell(kFolderRequest,
+       {registration_.checkpoint_dir(), registration_.name(), std::to_string(view)});
 }
 
 void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) const {
-  if (socket_ < 0) return;
+  if (!holds_) return;
   pack_by_file(checkpoint.pieces,
                [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
   receive(ask(kStoredRequest, {registration_.job(), std::to_string(progress.sequence),
@@ -133,7 +145,7 @@ void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) con
 }
 
 void Holder::confirm(std::uint64_t sequence) const {
-  tell(kConfirmedRequest, {registration_.job(), std::to_string(sequence)});
+  if (holds_) tell(kConfirmedRequest, {registration_.job(), std::to_string(sequence)});
 }
 
 void Holder::stop_to_move() const {
@@ -149,12 +161,13 @@ void Holder::stop_to_move() const {
   for (;;) std::raise(SIGSTOP);
 }
 
-std::optional<Offer> Holder::fetch() const {
-  if (socket_ < 0) return std::nullopt;
+std::optional<Offer> Holder::fetch() {
+  if (!holds_) return std::nullopt;
   const Fd answers =
       ask(kFetchRequest, {registration_.job(), registration_.name(), registration_.surroundings()});
   const Fields answer = unpack(receive(answers).bytes);
-  if (answer.at(0) == kNothingAnswer) return std::nullopt;
+  has_lost_checkpoint_ = answer.at(0) == kLostAnswer;
+  if (answer.at(0) == kNothingAnswer || has_lost_checkpoint_) return std::nullopt;
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
   Offer offer{parse_count(answer.at(1), 0, UINT64_MAX), {}, true};
   while (offer.pieces.size() < parse_count(answer.at(2), 0, INT_MAX)) {

@@ -30,7 +30,8 @@ struct AttemptProgress {
 struct LauncherNumbers {
   std::uint64_t run = 0;
   std::uint64_t attempt = 0;
-  std::uint64_t launcher = 0;  ///< Its --node-rank.
+  std::uint64_t launcher = 0;     ///< Its --node-rank.
+  std::uint64_t folder_view = 0;  ///< The last that note_folder() has given it.
 };
 
 /// A rank's line to the launcher that holds its checkpoints. If the job cannot restart there is
@@ -41,16 +42,16 @@ class Holder {
   /// or none have a --checkpoint-dir.
   Holder(Job& job, const Registration& registration);
 
-  /// How many ranks the launcher's checkpoints have, if there is a launcher.
-  std::optional<int> ranks() const;
-
   /// Flushes the program's output, and ends the job if any is lost.
   void flush() const;
-  /// Before each checkpoint. Throws Error(Code::mismatch) if another Job has this one's name.
+  /// Before each checkpoint. Throws Error(Code::mismatch) if another Job has this one's name,
+  /// or if no restart could get the checkpoint.
   void claim();
   AttemptProgress progress() const;
   LauncherNumbers numbers() const;
   void note_refusal(const std::string& reason) const { tell(kFolderRefusedRequest, {reason}); }
+  /// The Job uses its --checkpoint-dir. `view` is as in disk::Tenancy.
+  void note_folder(std::uint64_t view) const;
   /// Returns once the launcher holds the pieces.
   void store(const AttemptProgress& progress, const Offer& checkpoint) const;
   void confirm(std::uint64_t sequence) const;
@@ -58,7 +59,9 @@ class Holder {
   /// work that the next attempt repeats.
   [[noreturn]] void stop_to_move() const;
   /// What an earlier attempt left. Throws Error(Code::mismatch) if this Job may not have it.
-  std::optional<Offer> fetch() const;
+  std::optional<Offer> fetch();
+  /// After a fetch() that gave nothing: the Job has had a checkpoint, so it must not begin afresh.
+  bool has_lost_checkpoint() const { return has_lost_checkpoint_; }
 
  private:
   void tell(const char* kind, Fields arguments, int attached = -1) const;
@@ -74,7 +77,10 @@ class Holder {
   const Registration& registration_;
   Duration silence_;
   int socket_;
+  /// A launcher holds only checkpoints of all its ranks. Other Jobs restart from the disk.
+  bool holds_;
   bool has_claimed_ = false;
+  bool has_lost_checkpoint_ = false;
 };
 
 }  // namespace landfall

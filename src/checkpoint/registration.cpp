@@ -17,6 +17,7 @@
 #include "base/valgrind.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "checkpoint/input_watch.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -132,7 +133,9 @@ Registration::Registration(const Bootstrap& bootstrap)
 }
 
 Registration::Shares Registration::shares() const {
-  Shares shares{command_, 0};
+  const Settings settings = settings_from_environment();
+  const bool needs_input = settings.job.empty() && !settings.checkpoint_dir.empty();
+  Shares shares{command_, 0, needs_input ? hash_standard_input() : 0};
   randombytes_buf(&shares[1], sizeof shares[1]);
   return shares;
 }
@@ -144,8 +147,19 @@ void Registration::joined(const Shares& sums) {
   checkpoint_dir_ = settings.checkpoint_dir;
   if (!checkpoint_dir_.empty()) identity_ = describe_self();
   identity_.commands = sums[0];
+  identity_.input_hash = sums[2];
   if (has_all_ranks_) job_ = std::to_string(sums[1]);
   tell(kJobJoinedRequest, {job_, std::to_string(sums[0])});
+}
+
+void Registration::require_identity() const {
+  if (!name_.empty() || checkpoint_dir_.empty() || !has_read_unknown_input()) return;
+  const std::string reason =
+      "may have read standard input from a pipe that Landfall could not look at first, so a later "
+      "run could not tell whose checkpoints these are. Name the job, as in: mpirun -x "
+      "LANDFALL_JOB=sea ./model, or: env LANDFALL_JOB=sea ./model";
+  if (can_restart_) tell(kFolderRefusedRequest, {reason});
+  throw Error(Code::mismatch, reason);
 }
 
 void Registration::left() const { tell(kJobLeftRequest, {job_}); }

@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/log.hpp"
+#include "checkpoint/disk/owners.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/disk/tenancy.hpp"
 #include "settings/settings.hpp"
@@ -15,10 +17,22 @@ namespace {
 using disk::Folder;
 using Json = nlohmann::ordered_json;
 
-std::vector<Folder> find_jobs(disk::Storage& storage, const std::string& dir) {
+/// `dir` may also be one job's own folder. `is_closed` is told of those that cannot be read.
+std::vector<Folder> find_jobs(disk::Storage& storage, const std::string& dir,
+                              const std::function<void(const disk::DiskError&)>& is_closed) {
   if (!std::filesystem::is_directory(dir))
     throw Error(Code::invalid_argument, fmt::format("'{}' is not a folder", dir));
-  return Folder::all_in(storage, std::filesystem::absolute(dir));
+  disk::Path path = (std::filesystem::absolute(dir) / "").parent_path();
+  if (path.filename() == "." || path.filename() == "..") path = std::filesystem::canonical(path);
+  if (std::filesystem::exists(path / disk::kRecordFile) &&
+      path.filename().string().starts_with("checkpoint-")) {
+    throw Error(Code::invalid_argument,
+                fmt::format("'{}' is one checkpoint; give the folder that holds it", dir));
+  }
+  const Folder own = Folder::at(storage, path);
+  std::vector<Folder> jobs = Folder::all_in(storage, path, is_closed);
+  if (own.is_used()) jobs.push_back(own);
+  return jobs;
 }
 
 Json examine(const Folder& folder, const disk::Key& key) {
@@ -41,27 +55,57 @@ Json examine(const Folder& folder, const disk::Key& key) {
   return found;
 }
 
+bool has_whole(const Json& checkpoints) {
+  return std::any_of(checkpoints.begin(), checkpoints.end(),
+                     [](const Json& each) { return each["state"] == "whole"; });
+}
+
+Json examine_checkpoints(const Folder& folder) {
+  Json all = Json::array();
+  // A running job may replace all of them while they are read.
+  for (std::vector<disk::Key> keys, now; !has_whole(all) && (now = folder.checkpoints()) != keys;) {
+    keys = now;
+    all.clear();
+    for (const disk::Key& key : keys) {
+      if (Json found = examine(folder, key); !found.is_null()) all.push_back(std::move(found));
+    }
+  }
+  return all;
+}
+
 Json examine(const Folder& folder) {
-  const disk::Identity owner = folder.owner().value_or(disk::Identity{});
-  const std::vector<std::uint64_t> claims = folder.claims();
-  const bool is_leased = !claims.empty() && folder.claim_has(claims.front(), disk::kLeaseFile);
+  disk::Identity owner;
+  std::string damage;
+  try {
+    owner = find_owner(folder).value_or(owner);
+  } catch (const disk::MixedFolder& mixed) {
+    if (const auto newest = folder.newest()) owner = newest->second.owner;
+    damage = mixed.what();
+  }
+  const bool was_whole = folder.was_whole();
+  const bool is_leased = folder.claim_has(folder.last_claim(), disk::kLeaseFile);
   Json job{{"name", folder.job_name()},
            {"state", folder.is_finished() ? "finished"
                      : is_leased          ? "running or killed"
                                           : "stopped"},
            {"ranks", owner.ranks},
            {"command", owner.command},
-           {"checkpoints", Json::array()}};
-  for (const disk::Key& key : folder.checkpoints()) {
-    if (Json found = examine(folder, key); !found.is_null())
-      job["checkpoints"].push_back(std::move(found));
+           {"checkpoints", examine_checkpoints(folder)}};
+  if (owner.ranks != 0 && owner.name != folder.job_name()) {
+    damage = fmt::format(
+        "these are the checkpoints of {}, which looks for them in a folder named {}",
+        disk::name_job(owner.name), Folder(folder.storage(), "", owner.name).path().string());
   }
+  if (was_whole && !has_whole(job["checkpoints"]))
+    damage = "every checkpoint is damaged or missing";
+  if (!damage.empty()) job["damage"] = damage;
   return job;
 }
 
 void print(const Json& job) {
   fmt::print("{}: {}; {} ranks of {}\n", disk::name_job(job["name"]), job.value("state", ""),
              job.value("ranks", 0), job.value("command", ""));
+  if (job.contains("damage")) fmt::print("  {}\n", job.value("damage", ""));
   for (const Json& each : job["checkpoints"]) {
     const bool is_read = each.contains("step");
     fmt::print("  {:<14} {:<10} {:>12}  {}\n", is_read ? "step " + each["step"].dump() : "",
@@ -74,51 +118,91 @@ void print(const Json& job) {
   }
 }
 
+/// A trial that saved nothing may have left `target`. Only what Landfall wrote may be removed.
+void require_removable(const Folder& target, const disk::Tenancy::Patience& patience) {
+  const auto refuse = [&](const disk::Path& path) {
+    throw Error(Code::invalid_argument,
+                fmt::format("{} is in the way; move it elsewhere", path.string()));
+  };
+  if (std::filesystem::is_symlink(target.path())) refuse(target.path());
+  std::set<disk::Path> own;
+  for (const std::uint64_t number : target.claims()) own.insert(target.path_of_claim(number));
+  for (const disk::Key& key : target.checkpoints()) own.insert(target.path_of(key));
+  for (const std::string& name : target.storage().list(target.path())) {
+    if (!own.contains(target.path() / name)) refuse(target.path() / name);
+  }
+  disk::Tenancy(target, {}).require_idle(patience);
+  if (target.has_sealed()) refuse(target.path());  // Its job has saved during that wait.
+}
+
 }  // namespace
 
 int run_checkpoints(const std::string& dir, bool as_json) {
   disk::PosixStorage storage;
   Json jobs = Json::array();
   bool is_damaged = false;
-  for (const Folder& folder : find_jobs(storage, dir)) {
+  bool is_unread = false;
+  const auto note_unread = [&](const disk::DiskError& error) {
+    log_line("{}", error.what());
+    is_unread = true;
+  };
+  for (const Folder& folder : find_jobs(storage, dir, note_unread)) {
     jobs.push_back(examine(folder));
+    is_damaged |= jobs.back().contains("damage");
     for (const Json& each : jobs.back()["checkpoints"]) is_damaged |= each.contains("damage");
     if (!as_json) print(jobs.back());
   }
   if (as_json) {
     fmt::print("{}\n", Json{{"jobs", jobs}}.dump(-1, ' ', false, Json::error_handler_t::replace));
-  } else if (jobs.empty()) {
+  } else if (jobs.empty() && !is_unread) {
     fmt::print("{} holds no checkpoints\n", dir);
   }
-  return is_damaged ? 1 : 0;
+  return is_unread ? 2 : is_damaged ? 1 : 0;
 }
 
 int resume_as(const std::string& dir, const std::string& name) {
   disk::PosixStorage storage;
-  std::vector<Folder> jobs = find_jobs(storage, dir);
+  std::vector<Folder> jobs =
+      find_jobs(storage, dir, [](const disk::DiskError& error) { throw error; });
   std::erase_if(jobs, [](const Folder& each) { return !each.has_sealed(); });
   auto source = std::ranges::find(jobs, parse_job_name(name), &Folder::job_name);
   if (source == jobs.end()) source = std::ranges::find(jobs, "", &Folder::job_name);
-  const auto owner = source == jobs.end() ? std::nullopt : source->owner();
+  const auto owner = source == jobs.end() ? std::nullopt : find_owner(*source);
   if (!owner) {
     throw Error(
         Code::invalid_argument,
         fmt::format("{} holds no checkpoint of job '{}', or of a job with no name", dir, name));
   }
+  if (!source->newest()) {
+    throw Error(Code::invalid_argument, fmt::format("every checkpoint in {} is damaged or missing",
+                                                    source->path().string()));
+  }
   std::random_device random;
   disk::Claim claim{.owner = *owner,
                     .id = std::uniform_int_distribution<std::uint64_t>()(random),
-                    .host = "a machine that runs `landfall checkpoints`",
+                    .host = disk::kAdoptingHost,
                     .boot = {}};
   claim.owner.name = name;
   claim.owner.program.clear();
+  for (const disk::Key& key : source->checkpoints()) claim.adopted.insert(key.id);
+  // A job that is just ending may still add one.
+  if (const auto last = source->claim(source->last_claim())) claim.adopted.insert(last->id);
   const Settings settings = settings_from_environment();
+  const disk::Tenancy::Patience patience{settings.silence / 3 * 5, settings.grace};
+  const Folder target(storage, source->root(), name);
+  const bool moves = target.path() != source->path();
+  if (moves) require_removable(target, patience);
   disk::Tenancy tenancy(*source, claim);
-  tenancy.take(disk::Tenancy::Right::adopt, {settings.silence / 3 * 5, settings.grace});
+  tenancy.take(disk::Tenancy::Right::adopt, patience);
   tenancy.release(false);
-  storage.rename(source->path(), Folder(storage, source->root(), name).path());
+  if (moves) {
+    require_removable(target, patience);  // take() may have waited for long.
+    storage.remove(target.path());
+    storage.rename(source->path(), target.path());
+  }
   storage.sync_folder(source->root());
-  fmt::print("{} ranks with LANDFALL_JOB={} will go on from {}\n", owner->ranks, name, dir);
+  fmt::print("{} ranks with LANDFALL_JOB={} will go on from {}\n", owner->ranks, name,
+             source->root().string());
   return 0;
 }
 

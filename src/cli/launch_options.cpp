@@ -132,6 +132,7 @@ Launch make_launch(const LaunchOptions& options, std::vector<std::string> comman
         "and one could get another's checkpoint. Set it for each program, as in: "
         "landfall run ... -- env LANDFALL_JOB=sea ./model");
   }
+  if (has_empty_checkpoint_dir()) throw Error(Code::invalid_argument, kEmptyCheckpointDir);
   // A script may change its folder before it starts the program.
   if (const std::string folder = settings_from_environment().checkpoint_dir; !folder.empty())
     ::setenv("LANDFALL_CHECKPOINT_DIR", folder.c_str(), 1);

@@ -18,11 +18,12 @@ add_library(landfall_launcher STATIC
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
   rendezvous/detours.cpp rendezvous/switchboard.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
-  restart/attempt_line.cpp restart/checkpoint_service.cpp restart/mesh.cpp restart/restarter.cpp
+  restart/attempt_line.cpp restart/checkpoint_service.cpp restart/folder_keeper.cpp
+  restart/mesh.cpp restart/restarter.cpp
   restart/data_probe.cpp restart/handover.cpp restart/standard_input.cpp restart/vote_record.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_attempts
-                                        PRIVATE OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)
+                                        PRIVATE landfall_disk OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)
 add_subdirectory(pmi)
 
 

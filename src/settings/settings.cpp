@@ -159,6 +159,11 @@ std::optional<std::string> environment_value(const char* variable) {
   return value;
 }
 
+bool has_empty_checkpoint_dir() {
+  const char* value = std::getenv("LANDFALL_CHECKPOINT_DIR");
+  return value != nullptr && *value == '\0';
+}
+
 Settings settings_from_environment() {
   Settings settings;
   settings.unknown_variables = check_variable_names();

@@ -66,6 +66,11 @@ inline constexpr std::size_t kLongestJobName = 64;
 /// A variable's value, or nothing if it is unset or empty.
 std::optional<std::string> environment_value(const char* variable);
 
+/// A script's misspelt variable gives that, and the run would lose all with its allocation.
+bool has_empty_checkpoint_dir();
+inline constexpr const char* kEmptyCheckpointDir =
+    "LANDFALL_CHECKPOINT_DIR is empty: name a folder, or unset it to run without the disk";
+
 /// Throws Error(Code::startup) that names the variable with a bad value or a misspelt name.
 Settings settings_from_environment();
 

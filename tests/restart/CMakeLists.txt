@@ -146,6 +146,17 @@ foreach(class Failures Room Stalls Endings Sleepers Superseded StandIns Racks Dr
   add_restart_tests(disk ${class})
   set_tests_properties(restart.disk.${class} PROPERTIES LABELS no-sanitizer)
 endforeach()
+add_executable(reading_rank reading_rank.c)
+target_link_libraries(reading_rank PRIVATE landfall)
+add_executable(partial_rank partial_rank.cpp)
+target_link_libraries(partial_rank PRIVATE landfall)
+add_library(dying_command MODULE dying_command.c)
+target_compile_definitions(dying_command PRIVATE _GNU_SOURCE)
+set_target_properties(dying_command PROPERTIES C_VISIBILITY_PRESET default
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+add_restart_tests(owners Inputs Members Copies Restarts Adoptions LateClaims Losses)
+set_tests_properties(restart.owners.Adoptions restart.owners.LateClaims restart.owners.Losses
+                     PROPERTIES LABELS no-sanitizer)
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
                   MovesWithoutHost
                   LastNodes PausedHosts Sleepers MuteNameServers CutLoops

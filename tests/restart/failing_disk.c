@@ -73,5 +73,12 @@ int remove(const char* path) {
 
 int fsync(int fd) { return fails("unsyncable", EIO) ? -1 : (int)syscall(SYS_fsync, fd); }
 
+/* With "unrenamable", a rename finds no room, as where a file system copies on write. */
+int rename(const char* from, const char* to) {
+  if (!is("unrenamable")) return renameat(AT_FDCWD, from, AT_FDCWD, to);
+  errno = ENOSPC;
+  return -1;
+}
+
 int flock(int fd, int how) { return is("lockless") ? 0 : (int)syscall(SYS_flock, fd, how); }
 /* NOLINTEND(readability-inconsistent-declaration-parameter-name) */

@@ -33,15 +33,21 @@ Folder::Folder(Storage& storage, const Path& root, const std::string& job_name)
       job_name_(job_name),
       path_(root / (job_name.empty() ? kUnnamed : job_name)) {}
 
-std::vector<Folder> Folder::all_in(Storage& storage, const Path& root) {
+Folder Folder::at(Storage& storage, const Path& path) {
+  return {storage, path.parent_path(), path.filename() == kUnnamed ? "" : path.filename()};
+}
+
+std::vector<Folder> Folder::all_in(Storage& storage, const Path& root,
+                                   const std::function<void(const DiskError&)>& is_closed) {
   std::vector<Folder> found;
   for (const std::string& name : storage.list(root)) {
-    const Folder folder(storage, root, name == kUnnamed ? "" : name);
+    if (name == "lost+found") continue;
     try {
-      if (!folder.claims().empty() || !folder.checkpoints().empty()) found.push_back(folder);
+      if (const Folder folder = at(storage, root / name); folder.is_used()) found.push_back(folder);
     } catch (const DiskError& error) {
-      // The user's own files may lie beside them, and so may lost+found.
+      // The user's own files may lie beside them, and so may other users' folders.
       if (error.number != ENOTDIR && error.number != EACCES) throw;
+      if (error.number == EACCES && is_closed) is_closed(error);
     }
   }
   return found;
@@ -74,6 +80,26 @@ std::vector<Key> Folder::checkpoints() const {
   return keys;
 }
 
+std::optional<Claim> Folder::claim(std::uint64_t number) const {
+  const Path home = path_of_claim(number);
+  if (auto first = unless_damaged([&] { return read_claim(*storage_, home / kOwnerFile); }))
+    return first;
+  // The lease has the second copy, under whichever name.
+  for (const std::string& name : storage_->list(home)) {
+    if (auto copy =
+            unless_damaged([&] { return read_claim(*storage_, home / name, sizeof(Beat)); }))
+      return copy;
+  }
+  return std::nullopt;
+}
+
+std::uint64_t Folder::last_claim() const {
+  for (const std::uint64_t number : claims()) {
+    if (const auto each = claim(number); !each || !awaits_rename(*each)) return number;
+  }
+  return 0;
+}
+
 bool Folder::claim_has(std::uint64_t number, const char* file) const {
   return std::ranges::count(storage_->list(path_of_claim(number)), file) > 0;
 }
@@ -86,9 +112,8 @@ std::optional<std::string> Folder::taken_mark(std::uint64_t number) const {
 }
 
 bool Folder::is_finished() const {
-  const std::vector<std::uint64_t> numbers = claims();
-  return !numbers.empty() && claim_has(numbers.front(), kFinishedFile) &&
-         !claim_has(numbers.front(), kFailedFile);
+  const std::uint64_t last = last_claim();
+  return claim_has(last, kFinishedFile) && !claim_has(last, kFailedFile);
 }
 
 bool Folder::is_sealed(const Key& key) const {
@@ -106,16 +131,6 @@ bool Folder::has_sealed() const {
          std::ranges::any_of(checkpoints(), [&](const Key& key) { return is_sealed(key); });
 }
 
-std::optional<Identity> Folder::owner() const {
-  for (const std::uint64_t number : claims()) {
-    const Path file = path_of_claim(number) / kOwnerFile;
-    if (const auto claim = unless_damaged([&] { return read_claim(*storage_, file); }))
-      return claim->owner;
-  }
-  const auto last = newest();
-  return last ? std::optional(last->second.owner) : std::nullopt;
-}
-
 Record Folder::record_of(const Key& key) const {
   const Path file = path_of(key) / kRecordFile;
   Record record = read_record(*storage_, file);
@@ -126,6 +141,16 @@ Record Folder::record_of(const Key& key) const {
   if (!std::ranges::all_of(record.pieces, is_next) || rank != record.owner.ranks)
     throw damage(file, "it lacks a rank");
   return record;
+}
+
+bool Folder::are_alike(const Key& one, const Key& other) const {
+  const auto compare = [&] {
+    const Record first = record_of(one);
+    const Record second = record_of(other);
+    return first.step == second.step &&
+           std::ranges::equal(first.pieces, second.pieces, {}, &Piece::checksum, &Piece::checksum);
+  };
+  return unless_damaged(compare).value_or(false);
 }
 
 std::optional<std::pair<Key, Record>> Folder::newest(

@@ -36,13 +36,21 @@ inline constexpr const char* kFailedFile = "failed";
 /// Begins the name of what is being written or removed.
 inline constexpr std::string_view kScratchPrefix = "tmp-";
 
+/// How a claim's lease file begins. Only a change of it means anything, so no clocks must agree.
+struct Beat {
+  std::uint64_t count = 0;
+  std::uint64_t is_closing = 0;  ///< The job has ended, and its last checkpoint is being written.
+};
+
 /// The folder of one job's checkpoints: the names in it, and reading them.
 class Folder {
  public:
   /// `root` is --checkpoint-dir.
   Folder(Storage& storage, const Path& root, const std::string& job_name);
-  /// Those in `root` that hold a claim or a checkpoint.
-  static std::vector<Folder> all_in(Storage& storage, const Path& root);
+  static Folder at(Storage& storage, const Path& path);
+  /// Those in `root` that are used. `is_closed` is told of each that this user may not read.
+  static std::vector<Folder> all_in(Storage& storage, const Path& root,
+                                    const std::function<void(const DiskError&)>& is_closed = {});
 
   Storage& storage() const { return *storage_; }
   const std::string& job_name() const { return job_name_; }
@@ -54,6 +62,15 @@ class Folder {
   /// Both give the newest first.
   std::vector<std::uint64_t> claims() const;
   std::vector<Key> checkpoints() const;
+  bool is_used() const { return !claims().empty() || !checkpoints().empty(); }
+  /// Nothing if both of its copies are damaged.
+  std::optional<Claim> claim(std::uint64_t number) const;
+  /// An adoption counts only once the folder has the new name, so that one rename does it all.
+  bool awaits_rename(const Claim& claim) const {
+    return claim.is_adoption() && claim.owner.name != job_name_;
+  }
+  /// The newest claim that counts, or 0.
+  std::uint64_t last_claim() const;
   bool claim_has(std::uint64_t number, const char* file) const;
   /// The name that begins with kTakenPrefix, if the claim has one.
   std::optional<std::string> taken_mark(std::uint64_t number) const;
@@ -63,11 +80,11 @@ class Folder {
   /// Also if all of them have since been lost.
   bool has_sealed() const;
   bool was_whole() const;
-  /// By the newest claim or record that is not damaged.
-  std::optional<Identity> owner() const;
 
   /// It has one piece for each rank.
   Record record_of(const Key& key) const;
+  /// Whether both have the same step and bytes, as when a restore from memory was written again.
+  bool are_alike(const Key& one, const Key& other) const;
   /// The newest before `limit` whose record can be read. `passes_over` is told of damaged ones.
   std::optional<std::pair<Key, Record>> newest(
       const Key& limit = kAfterAll,

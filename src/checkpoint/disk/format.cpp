@@ -26,6 +26,14 @@ struct Encoder {
     append(bytes, block);
   }
   void put(const std::string& text) { put(std::as_bytes(std::span(text))); }
+  void put(const std::set<std::uint64_t>& numbers) {
+    put(numbers.size() * sizeof(std::uint64_t));
+    for (const std::uint64_t number : numbers) put(number);
+  }
+  /// Only as a block's last field.
+  void put(const std::optional<std::uint64_t>& number) {
+    if (number) put(*number);
+  }
 };
 
 std::vector<std::byte> block_of(const auto&... fields) {
@@ -56,8 +64,17 @@ struct Decoder {
     get(block);
     text.assign(reinterpret_cast<const char*>(block.rest.data()), block.rest.size());
   }
+  void get(std::set<std::uint64_t>& numbers) {
+    Decoder block{file};
+    get(block);
+    for (std::uint64_t number = 0; !block.rest.empty(); numbers.insert(number)) block.get(number);
+  }
+  void get(std::optional<std::uint64_t>& number) {
+    if (!rest.empty()) get(number.emplace());
+  }
   void get(Identity& of) {
-    get_block(of.name, of.ranks, of.program, of.commands, of.command, of.folder, of.input);
+    get_block(of.name, of.ranks, of.program, of.commands, of.command, of.folder, of.input,
+              of.input_hash);
   }
   void get_all(auto&... fields) { (get(fields), ...); }
   void get_block(auto&... fields) {
@@ -68,7 +85,8 @@ struct Decoder {
 };
 
 std::vector<std::byte> encode(const Identity& of) {
-  return block_of(of.name, of.ranks, of.program, of.commands, of.command, of.folder, of.input);
+  return block_of(of.name, of.ranks, of.program, of.commands, of.command, of.folder, of.input,
+                  of.input_hash);
 }
 
 std::vector<std::byte> wrap(std::uint64_t magic, Bytes body) {
@@ -77,10 +95,12 @@ std::vector<std::byte> wrap(std::uint64_t magic, Bytes body) {
   return bytes;
 }
 
-std::vector<std::byte> read_body(Storage& storage, const Path& file, std::uint64_t wanted) {
+std::vector<std::byte> read_body(Storage& storage, const Path& file, std::uint64_t wanted,
+                                 std::uint64_t start = 0) {
   const auto input = storage.open(file);
   const auto read = [&](std::uint64_t offset, auto into) {
-    if (!input->read(offset, std::as_writable_bytes(into))) throw damage(file, "it is cut short");
+    if (!input->read(start + offset, std::as_writable_bytes(into)))
+      throw damage(file, "it is cut short");
   };
   std::array<std::uint64_t, 3> head{};
   read(0, std::span(head));
@@ -112,10 +132,8 @@ DiskError damage(const Path& file, std::string_view what) {
 }
 
 std::vector<std::byte> encode(const Claim& claim) {
-  Encoder superseded;
-  for (const std::uint64_t run : claim.superseded) superseded.put(run);
   return wrap(kClaimMagic, block_of(encode(claim.owner), claim.id, claim.run, claim.attempt,
-                                    claim.host, claim.boot, superseded.bytes));
+                                    claim.host, claim.boot, claim.superseded, claim.adopted));
 }
 
 std::vector<std::byte> encode(const Record& record) {
@@ -126,14 +144,13 @@ std::vector<std::byte> encode(const Record& record) {
                                      pieces.bytes));
 }
 
-Claim read_claim(Storage& storage, const Path& file) {
-  const std::vector<std::byte> body = read_body(storage, file, kClaimMagic);
+Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
+  const std::vector<std::byte> body = read_body(storage, file, kClaimMagic, start);
   Claim claim;
-  Decoder superseded{file};
-  Decoder{file, body}.get_all(claim.owner, claim.id, claim.run, claim.attempt, claim.host,
-                              claim.boot, superseded);
-  for (std::uint64_t run = 0; !superseded.rest.empty(); claim.superseded.insert(run))
-    superseded.get(run);
+  Decoder fields{file, body};
+  fields.get_all(claim.owner, claim.id, claim.run, claim.attempt, claim.host, claim.boot,
+                 claim.superseded);
+  if (!fields.rest.empty()) fields.get(claim.adopted);
   return claim;
 }
 

@@ -20,7 +20,12 @@ struct Identity {
   std::string command;
   std::string folder;
   std::string input;  ///< Empty unless it is a file.
+  /// Of the standard input's bytes, if the job has no name. Older records lack it.
+  std::optional<std::uint64_t> input_hash{};
 };
+
+/// The host of a claim that `--resume-as` has made.
+inline constexpr const char* kAdoptingHost = "a machine that runs `landfall checkpoints`";
 
 /// Says who has used the folder, from a Job's first checkpoint call to its end.
 struct Claim {
@@ -33,7 +38,10 @@ struct Claim {
   std::string boot;  ///< The host's boot id.
   /// The run_or_id() of all other runs that have had the folder. None may claim it again.
   std::set<std::uint64_t> superseded{};
+  /// For an adoption, the ids of the checkpoints that it gives to `owner`. None means all earlier.
+  std::set<std::uint64_t> adopted{};
 
+  bool is_adoption() const { return host == kAdoptingHost; }
   /// The same for all attempts of a run, and for all writers that a Job starts.
   std::uint64_t run_or_id() const { return run != 0 ? run : id; }
 };
@@ -62,7 +70,7 @@ std::uint64_t checksum_of(Bytes bytes, std::uint64_t so_far = 0);
 std::vector<std::byte> encode(const Claim& claim);
 std::vector<std::byte> encode(const Record& record);
 // These throw DiskError if the file is damaged, and Refusal if a later release wrote it.
-Claim read_claim(Storage& storage, const Path& file);
+Claim read_claim(Storage& storage, const Path& file, std::uint64_t start = 0);
 Record read_record(Storage& storage, const Path& file);
 
 DiskError damage(const Path& file, std::string_view what);

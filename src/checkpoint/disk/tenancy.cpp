@@ -2,28 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.hpp"
+#include "checkpoint/disk/owners.hpp"
+
 namespace landfall::disk {
 namespace {
 
 constexpr Duration kLookPeriod = std::chrono::milliseconds(50);
-
-/// Empty if `mine` may have the checkpoints of `theirs`. All jobs without a name share one, so they
-/// must also be alike in what ensembles differ in.
-std::string describe_difference(const Identity& theirs, const Identity& mine, bool is_same_run) {
-  const auto differs = [&](std::string Identity::*text) {
-    return !(theirs.*text).empty() && !(mine.*text).empty() && theirs.*text != mine.*text;
-  };
-  if (theirs.ranks != mine.ranks)
-    return fmt::format("had {} ranks, and this one has {}", theirs.ranks, mine.ranks);
-  if (theirs.name != mine.name) return "was " + name_job(theirs.name);
-  if (differs(&Identity::program)) return fmt::format("ran the program '{}'", theirs.program);
-  if (!mine.name.empty()) return "";
-  if (theirs.commands != mine.commands)
-    return fmt::format("had other command lines, with '{}' on rank 0", theirs.command);
-  if (is_same_run) return "";  // Rank 0 may have moved to a machine with other paths.
-  if (differs(&Identity::folder)) return "ran in " + theirs.folder;
-  return differs(&Identity::input) ? "read its input from " + theirs.input : "";
-}
 
 void make_folders(Storage& storage, const Path& folder) {
   try {
@@ -56,35 +41,43 @@ std::uint64_t Tenancy::newest_number() const {
   return numbers.empty() ? 0 : numbers.front();
 }
 
-std::optional<Claim> Tenancy::read(std::uint64_t number) const {
-  return unless_damaged(
-      [&] { return read_claim(folder_.storage(), folder_.path_of_claim(number) / kOwnerFile); });
-}
-
 void Tenancy::take(Right right, const Patience& patience) {
-  std::uint64_t number = newest_number();
+  // A copy may have checkpoints without their claims, and new ones must come after those.
+  const std::vector<Key> keys = folder_.checkpoints();
+  const std::uint64_t number = newest_number();
   if (const auto last = read(number); last && last->id == claim_.id) {
     // An earlier try got this far, or a writer that has since been killed.
     if (folder_.taken_mark(number)) throw Superseded(folder_);
     claim_ = *last;
     follows_ = number - 1;
+    next_ = number;
     folder_.storage().lock(folder_.path_of_claim(number) / kLeaseFile);
   } else {
     if (!follows_) {
       examine(number, right, patience);
       claim_.superseded = past_runs();
       claim_.superseded.erase(claim_.run_or_id());
+      next_ = std::max(number, keys.empty() ? 0 : keys.front().claim) + 1;
+      newest_sealed_ = find_newest_sealed();
+      view_ = view_of(number);
       follows_ = number;
+    } else if (follows_ == number) {
+      displace();
     }
     if (has_displaced_) check();
-    if (follows_ != number || !publish(++number))
+    if (follows_ != number || !publish(next_))
       throw Refusal(folder_.path().string() + " is in use: another job has just claimed it");
   }
-  number_ = number;
+  number_ = next_;
 }
 
 bool Tenancy::displace() {
   if (has_displaced_ || !follows_) return has_displaced_;
+  // Until the rename, a paused job may wake and report checkpoints, which must not be replaced.
+  const auto give_way_to_news = [&] {
+    if (find_newest_sealed() != newest_sealed_) throw Superseded(folder_);
+  };
+  give_way_to_news();
   const Path last = folder_.path_of_claim(*follows_);
   for (const std::string& name : folder_.storage().list(last)) {
     if (name != kLeaseFile && name != kReleasedFile && !name.starts_with(kTakenPrefix)) continue;
@@ -96,7 +89,20 @@ bool Tenancy::displace() {
       return false;  // Another job has just renamed it. The next call tries again.
     }
   }
+  give_way_to_news();
   return has_displaced_ = true;
+}
+
+Key Tenancy::find_newest_sealed() const {
+  for (const Key& key : folder_.checkpoints()) {
+    if (folder_.is_sealed(key)) return key;
+  }
+  return {};
+}
+
+std::uint64_t Tenancy::view_of(std::uint64_t newest) const {
+  const Key key = find_newest_sealed();
+  return hash_of(read(newest).value_or(Claim{}).id, key.id, key.sequence);
 }
 
 std::string Tenancy::own_mark() const {
@@ -119,39 +125,49 @@ bool Tenancy::is_superseded(std::uint64_t newest, Right right) const {
   const std::optional<std::string> mark = folder_.taken_mark(newest);
   const std::optional<Claim> last = read(newest);
   if (mark ? *mark == own_mark() : last && last->run_or_id() == claim_.run_or_id()) return false;
-  // A run that has left no trace cannot show that its memory is newer than the folder.
-  return right == Right::resume || past_runs().contains(claim_.run_or_id());
+  if (past_runs().contains(claim_.run_or_id())) return true;
+  // A run that has left no trace is the later one only if the folder is still as it found it.
+  return right == Right::resume && view_ != view_of(newest);
 }
 
-void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patience) const {
+void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patience) {
   if (is_superseded(newest, right)) throw Superseded(folder_);
-  if (newest == 0 && right == Right::none) check_neighbours();
   const Claim last = read(newest).value_or(Claim{.owner = {}, .host = "some machine", .boot = {}});
   const bool is_same_run = claim_.run != 0 && last.run == claim_.run;
   // The launchers begin an attempt only once the last can confirm nothing more.
   const bool is_restart = is_same_run && last.attempt < claim_.attempt;
   if ((is_same_run && last.attempt > claim_.attempt) ||
-      (!is_restart && is_in_use(newest, last.boot == claim_.boot, patience))) {
+      (!is_restart && is_in_use(newest, last, patience))) {
     throw Refusal(fmt::format("{} is in use by a job on {}. Give each job its own folder",
                               folder_.path().string(), last.host));
   }
-  if (right != Right::adopt && folder_.has_sealed()) check_owner(right, is_same_run);
+  if (right == Right::adopt) return;
+  if (folder_.has_sealed()) {
+    check_owner(right, is_same_run);
+  } else if (right == Right::none && !is_same_run) {
+    check_neighbours();
+  }
 }
 
-bool Tenancy::is_in_use(std::uint64_t number, bool is_here, const Patience& patience) const {
+bool Tenancy::is_in_use(std::uint64_t number, const Claim& last, const Patience& patience) const {
   Storage& storage = folder_.storage();
-  const Path file = folder_.path_of_claim(number) / kLeaseFile;
+  const Path home = folder_.path_of_claim(number);
+  // Between the attempts of a run, its launchers go on with the lease that the writer has released.
+  const bool may_restart = last.run != 0 && last.run != claim_.run;
   // On the holder's own kernel a free lock is good evidence, and a few missed beats confirm it.
-  const Duration enough = is_here ? 4 * kLeasePeriod : patience.with_silence;
+  const Duration enough = last.boot == claim_.boot ? 4 * kLeasePeriod : patience.with_silence;
   std::optional<std::uint64_t> count;
   Duration changed_at{};
   for (Duration waited{};; waited += kLookPeriod, storage.sleep(kLookPeriod)) {
     Beat beat;
-    const auto is_locked = unless_damaged([&] {
+    const auto look = [&](const Path& file) {
       // Opening it anew makes NFS ask the server.
       storage.open(file)->read(0, std::as_writable_bytes(std::span(&beat, 1)));
       return storage.is_locked(file);
-    });
+    };
+    auto is_locked = unless_damaged([&] { return look(home / kLeaseFile); });
+    if (!is_locked && may_restart)
+      is_locked = unless_damaged([&] { return look(home / kReleasedFile); });
     if (!is_locked) return false;
     const bool has_changed = count.value_or(beat.count) != beat.count;
     count = beat.count;
@@ -166,6 +182,11 @@ bool Tenancy::is_in_use(std::uint64_t number, bool is_here, const Patience& pati
 
 /// A job whose name was forgotten or misspelt would otherwise begin again without a word.
 void Tenancy::check_neighbours() const {
+  if (const Folder above = Folder::at(folder_.storage(), folder_.root()); above.is_used()) {
+    throw Refusal(fmt::format("{} is the own folder of {}. Give the one above it, {}",
+                              above.path().string(), name_job(above.job_name()),
+                              above.root().string()));
+  }
   for (const Folder& other : Folder::all_in(folder_.storage(), folder_.root())) {
     if (other.path() == folder_.path() || other.is_finished() || !other.has_sealed()) continue;
     throw Refusal(fmt::format(
@@ -175,19 +196,24 @@ void Tenancy::check_neighbours() const {
   }
 }
 
-void Tenancy::check_owner(Right right, bool is_same_run) const {
+void Tenancy::check_owner(Right right, bool is_same_run) {
   const std::string remedy = fmt::format(
       "To begin afresh, remove it or choose another. To go on from it, see `landfall checkpoints "
       "--resume-as`");
-  const std::string difference =
-      describe_difference(folder_.owner().value_or(claim_.owner), claim_.owner, is_same_run);
+  const Identity owner = find_owner(folder_).value_or(claim_.owner);
+  if (right == Right::resume && (is_same_run || view_ != 0) && claim_.owner.name.empty()) {
+    // The launchers have found that it is the same job, though rank 0 may now have other paths.
+    claim_.owner.folder = owner.folder;
+    claim_.owner.input = owner.input;
+    claim_.owner.input_hash = owner.input_hash;
+  }
+  const std::string difference = describe_difference(owner, claim_.owner);
   if (!difference.empty()) {
     throw Refusal(fmt::format("{} belongs to another job, which {:.160}. {}",
                               folder_.path().string(), difference, remedy));
   }
   if (right == Right::none && folder_.is_finished())
     throw Refusal(fmt::format("{} holds a finished run. {}", folder_.path().string(), remedy));
-  folder_.newest();  // Refuses a later format before anything is changed.
 }
 
 bool Tenancy::publish(std::uint64_t number) {
@@ -201,7 +227,10 @@ bool Tenancy::publish(std::uint64_t number) {
   };
   try {
     write(kOwnerFile, encode(claim_));
-    write(kLeaseFile, bytes_of(Beat{}));
+    // A purge of old files takes the one above, but not this one, which keeps changing.
+    std::vector<std::byte> lease(sizeof(Beat));
+    append(lease, encode(claim_));
+    write(kLeaseFile, lease);
   } catch (const DiskError&) {
     storage.remove(draft);  // No later job could tell that it is abandoned.
     throw;

@@ -4,12 +4,6 @@
 
 namespace landfall::disk {
 
-/// What a claim's lease file holds. Only a change of it means anything, so no clocks must agree.
-struct Beat {
-  std::uint64_t count = 0;
-  std::uint64_t is_closing = 0;  ///< The job has ended, and its last checkpoint is being written.
-};
-
 inline constexpr Duration kLeasePeriod = std::chrono::milliseconds(250);
 
 struct Superseded : Refusal {
@@ -34,15 +28,20 @@ class Tenancy {
     Duration with_closing;
   };
 
-  Tenancy(Folder folder, Claim claim) : folder_(std::move(folder)), claim_(std::move(claim)) {}
+  Tenancy(Folder folder, Claim claim, std::uint64_t earlier_view = 0)
+      : folder_(std::move(folder)), claim_(std::move(claim)), view_(earlier_view) {}
 
   /// For node 0. Throws Refusal, or DiskError, after which it may be called again.
   void take(Right right, const Patience& patience);
+  /// Throws Refusal if a job is using the folder. It changes nothing.
+  void require_idle(const Patience& patience) { examine(newest_number(), Right::adopt, patience); }
   /// After a take() that was entitled but has failed. Shuts out the last job by a rename, which
   /// needs no room. If it returns true, this job may remove checkpoints without a claim.
   bool displace();
   /// Whether take() got as far as to find that the checkpoints are this job's.
   bool is_entitled() const { return follows_.has_value(); }
+  /// A hash of how take() found the folder, or 0. The launchers keep it for the run's next attempt.
+  std::uint64_t view() const { return view_; }
   /// For the other nodes. Says whether node 0's claim is there.
   bool find();
   bool is_held() const { return number_ != 0; }
@@ -56,27 +55,32 @@ class Tenancy {
   const Claim& claim() const { return claim_; }
   Key key_of(std::uint64_t sequence) const { return {number_, sequence, claim_.id}; }
   /// Comes after the checkpoints of all earlier claims, and before this one's.
-  Key first_key() const { return {follows_.value_or(0) + 1}; }
+  Key first_key() const { return {next_}; }
   Path lease() const { return folder_.path_of_claim(number_) / kLeaseFile; }
 
  private:
   std::uint64_t newest_number() const;
-  std::optional<Claim> read(std::uint64_t number) const;
+  std::optional<Claim> read(std::uint64_t number) const { return folder_.claim(number); }
   /// The run_or_id() of all that have claimed the folder.
   std::set<std::uint64_t> past_runs() const;
   /// What displace() renames to.
   std::string own_mark() const;
+  Key find_newest_sealed() const;
+  std::uint64_t view_of(std::uint64_t newest) const;
   bool is_superseded(std::uint64_t newest, Right right) const;
-  void examine(std::uint64_t newest, Right right, const Patience& patience) const;
-  bool is_in_use(std::uint64_t number, bool is_here, const Patience& patience) const;
+  void examine(std::uint64_t newest, Right right, const Patience& patience);
+  bool is_in_use(std::uint64_t number, const Claim& last, const Patience& patience) const;
   void check_neighbours() const;
-  void check_owner(Right right, bool is_same_run) const;
+  void check_owner(Right right, bool is_same_run);
   /// False if another job was sooner.
   bool publish(std::uint64_t number);
 
   Folder folder_;
   Claim claim_;
+  std::uint64_t view_;
+  Key newest_sealed_;  ///< When the folder was examined.
   std::uint64_t number_ = 0;
+  std::uint64_t next_ = 1;  ///< The number that the claim is to get.
   bool has_displaced_ = false;
   std::optional<std::uint64_t> follows_;  ///< The newest claim when the folder was examined.
 };

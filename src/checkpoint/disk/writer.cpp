@@ -154,7 +154,7 @@ class Writer {
 
   Fields answer(const Desk::Line& line, const Fields& request) {
     const std::string& kind = request[0];
-    if (kind == kOpen) return fields_of(open(request));
+    if (kind == kOpen) return open(request);
     if (kind == kFind) return fields_of(find_claim());
     if (kind == kNewest) return find_newest(key_in(request));
     if (kind == kFlush) return fields_of(drain_.flush(number_at(request, 2)));
@@ -174,19 +174,19 @@ class Writer {
     return fields_of(piece.bytes, piece.checksum);
   }
 
-  bool open(const Fields& request) {
+  Fields open(const Fields& request) {
     if (!tenancy_.is_entitled()) {
       Claim claim = tenancy_.claim();
       claim.owner = {folder_.job_name(),    number_at(request, 3), request.at(4),
                      number_at(request, 5), request.at(6),         request.at(7),
-                     request.at(8)};
+                     request.at(8),         number_at(request, 11)};
       claim.run = number_at(request, 9);
       claim.attempt = number_at(request, 10);
-      tenancy_ = Tenancy(folder_, claim);
+      tenancy_ = Tenancy(folder_, claim, number_at(request, 12));
     }
     drain_.open(number_at(request, 2) != 0 ? Tenancy::Right::resume : Tenancy::Right::none,
                 {time_to_notice(), settings_.grace});
-    return tenancy_.is_held();
+    return fields_of(tenancy_.is_held(), tenancy_.view());
   }
 
   bool find_claim() {
@@ -211,9 +211,9 @@ class Writer {
       log_line("passing over a checkpoint: {}", error.what());
     });
     if (!newest && was_whole) ++damaged;
-    const bool follows_a_job = tenancy_.key_of(0).claim > 1 || tenancy_.claim().attempt > 1;
+    const bool follows_a_job = tenancy_.key_of(0).claim > 1;
     if (!newest && damaged == 0 && limit == kAfterAll && follows_a_job)
-      log_line("no checkpoint has reached {}, so the job begins afresh", folder_.root().string());
+      log_line("no checkpoint of this job has reached {}", folder_.root().string());
     if (!newest) return fields_of(damaged);
     const auto& [key, record] = *newest;
     if (record.owner.ranks != tenancy_.claim().owner.ranks) {

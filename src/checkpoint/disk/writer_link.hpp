@@ -52,8 +52,8 @@ inline constexpr const char* kFinished = "finished";
 
 // Questions. A serial number comes before these fields.
 
-/// Whether it resumes, and the Claim's ranks, program, commands, command, folder, input, run and
-/// attempt. Gives whether the folder is claimed.
+/// Whether it resumes, and the Claim's ranks, program, commands, command, folder, input, run,
+/// attempt and input hash, and an earlier view. Gives whether the folder is claimed, and the view.
 inline constexpr const char* kOpen = "open";
 /// None. Gives whether node 0's claim can be seen.
 inline constexpr const char* kFind = "find";

@@ -68,16 +68,11 @@ InputMark mark_of(const InputDigest& input) {
 
 InputDigest digest_in(const InputMark& mark) { return {mark[0] / 2, mark[0] % 2 == 1, mark[1]}; }
 
-/// A file is the same if it has kept its name or its identity. An empty field tells nothing.
-bool files_differ(const std::string& then, const std::string& now) {
-  return !then.empty() && !now.empty() &&
-         std::ranges::equal(unpack(then), unpack(now), std::not_equal_to());
-}
-
-Ownership::Differences compare_surroundings(const Fields& then, const Fields& now) {
-  if (then.size() != 3 || now.size() != 3) return {};
-  return {files_differ(then[0], now[0]),
-          files_differ(then[1], now[1]) || files_differ(then[2], now[2])};
+JobTraits traits_in(const std::string& surroundings) {
+  const Fields fields = unpack(surroundings);
+  if (fields.size() != 3) return {};
+  return {
+      .program = unpack(fields[0]), .folder = unpack(fields[1]), .input_file = unpack(fields[2])};
 }
 
 }  // namespace
@@ -173,7 +168,10 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kJobLeftRequest, 2)) {
     const bool was_running = !last.sequel.has_left;
     ownership_.note_leave(number_in(request[2]), last);
-    if (was_running && last.sequel.has_left) watch_files(last.origin());
+    if (was_running && last.sequel.has_left) {
+      watch_files(last.origin());
+      folder_keeper_.keep();  // A run that has left unfinished may yet restart.
+    }
   } else if (is_message(request, kClaimRequest, 3)) {
     require_attached();
     const auto refusal = ownership_.claim(number_in(request[2]), request[3], last);
@@ -188,10 +186,13 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     send_packet(attached.get(),
                 pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
                       std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
-                      wants_to_move_ ? "1" : "0"}));
+                      wants_to_move_ ? "1" : "0", std::to_string(folder_view_)}));
     asked_to_move_ |= wants_to_move_;
   } else if (is_message(request, kMovingRequest, 1)) {
     have_stopped_to_move_ = true;
+  } else if (is_message(request, kFolderRequest, 4)) {
+    folder_keeper_.note_use({request[2], request[3], run_, ballot_});
+    if (const std::uint64_t view = number_in(request[4]); view != 0) folder_view_ = view;
   } else if (is_message(request, kFolderRefusedRequest, 2)) {
     refusal_ = fmt::format("rank {} {}", rank, request[2]);
   } else if (is_message(request, kPiecesRequest, 2)) {
@@ -257,9 +258,9 @@ Ownership::Verdict CheckpointService::judge_fetch(int rank, const Fields& reques
                                    base_.step)};
   }
   // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
-  const auto differences =
-      compare_surroundings(unpack(surroundings_[base_.origin()][rank]), unpack(request[4]));
-  return ownership_.judge(number_in(request[2]), request[3], differences, ledger_.stored());
+  const Ownership::Pair ranks{traits_in(surroundings_[base_.origin()][rank]),
+                              traits_in(request[4])};
+  return ownership_.judge(number_in(request[2]), request[3], ranks, ledger_.stored());
 }
 
 void CheckpointService::refuse(int rank, const std::string& refusal, const Fd& socket) {
@@ -268,9 +269,9 @@ void CheckpointService::refuse(int rank, const std::string& refusal, const Fd& s
 }
 
 void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {
-  if (const auto [is_granted, refusal] = judge_fetch(rank, request); !is_granted) {
+  if (const auto [is_granted, is_lost, refusal] = judge_fetch(rank, request); !is_granted) {
     if (!refusal.empty()) return refuse(rank, refusal, socket);
-    send_packet(socket.get(), pack({kNothingAnswer}));
+    send_packet(socket.get(), pack({is_lost ? kLostAnswer : kNothingAnswer}));
     return;
   }
   // On a node that has kept its place, each rank gets what it stored itself.

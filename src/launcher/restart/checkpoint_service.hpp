@@ -11,6 +11,7 @@
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
 #include "launcher/launch.hpp"
+#include "launcher/restart/folder_keeper.hpp"
 #include "launcher/restart/ledger.hpp"
 #include "launcher/restart/ownership.hpp"
 #include "launcher/restart/standard_input.hpp"
@@ -30,6 +31,8 @@ class CheckpointService {
 
   /// `launch` has this launcher's place in the plan, and lasts as long as the attempt.
   void begin_attempt(const AttemptPlan& plan, const Launch& launch);
+  /// The attempt has failed, and another may follow.
+  void expect_restart() { folder_keeper_.keep(); }
   /// Once the attempt's processes are gone. Frees all of their memory but the checkpoints.
   void end_attempt();
   /// Memory is freed on other threads, since it can take longer than a launcher may be silent.
@@ -85,6 +88,8 @@ class CheckpointService {
   bool have_stopped_to_move_ = false;
   Checkpoint base_;
   Ownership ownership_;
+  FolderKeeper folder_keeper_;
+  std::uint64_t folder_view_ = 0;
   std::string refusal_;
   std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.
   /// Of the ranks that stored each checkpoint here, by its origin and by rank.

@@ -46,20 +46,21 @@ std::optional<std::string> Ownership::claim(std::uint64_t job, const std::string
   return std::nullopt;
 }
 
-Ownership::Verdict Ownership::judge(std::uint64_t job, const std::string& name,
-                                    Differences differences, Checkpoint& last) {
+Ownership::Verdict Ownership::judge(std::uint64_t job, const std::string& name, Pair ranks,
+                                    Checkpoint& last) {
   if (holders_.contains(name) && holders_.at(name) != job) {
     // An unnamed Job that only restores needs no name. If it checkpoints, it is refused then.
     return {.refusal = name.empty() ? "" : claim(job, name, last).value_or("")};
   }
   if (!base_.names.contains(hash_text(name))) return {};
+  if (!base_.exists()) return {.is_lost = true};
   if (name != base_.owner.name || base_is_replaced_) {
     return {.refusal = fmt::format(
                 "cannot have the checkpoint of {}: that of {} has replaced it. Let the script skip "
                 "the jobs that have finished",
                 name_job(name), name_job((base_is_replaced_ ? last : base_).owner.name))};
   }
-  if (const char* doubt = find_doubt(job, differences)) {
+  if (const char* doubt = find_doubt(job, std::move(ranks))) {
     refused_.try_emplace(find(job).command, job);
     return {.refusal = fmt::format("cannot have the checkpoint of step {}: {}. {}", base_.step,
                                    doubt, kAdvice)};
@@ -68,16 +69,18 @@ Ownership::Verdict Ownership::judge(std::uint64_t job, const std::string& name,
   return {.is_granted = true};
 }
 
-const char* Ownership::find_doubt(std::uint64_t job, Differences differences) const {
+const char* Ownership::find_doubt(std::uint64_t job, Pair ranks) const {
   const Owner& asker = find(job);
   const Sequel& sequel = base_.sequel;
   if (sequel.is_shared) return "two jobs have checkpointed under one name, or none";
-  if (differences.in_program) return "another program made it";
+  ranks.maker.commands = {std::to_string(base_.owner.command)};
+  ranks.asker.commands = {std::to_string(asker.command)};
   const bool is_named = !base_.owner.name.empty();
   // A script skips finished Jobs, so one that shares a name by mistake would be the first to ask.
-  if (is_named && !sequel.has_left) return nullptr;
-  if (asker.command != base_.owner.command) return "a job with another command line made it";
-  if (differences.in_folder_or_input) return "a job with another folder or input file made it";
+  const auto trait = find_difference(ranks.maker, ranks.asker, is_named && !sequel.has_left);
+  if (trait == Trait::program) return "another program made it";
+  if (trait == Trait::commands) return "a job with another command line made it";
+  if (trait) return "a job with another folder or input file made it";
   if (is_named) return nullptr;
   // If an earlier Job was skipped, the one that was refused may have been the owner.
   const auto refused = refused_.find(asker.command);

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "checkpoint/job_traits.hpp"
 #include "launcher/restart/status.hpp"
 
 namespace landfall {
@@ -22,13 +23,14 @@ class Ownership {
   /// Neither granted nor refused means that the Job has no checkpoint.
   struct Verdict {
     bool is_granted = false;
+    bool is_lost = false;  ///< It has had one, which only the disk can still have.
     std::string refusal{};
   };
 
-  /// Between the rank that asks for a restore, and the one that saved on its machine.
-  struct Differences {
-    bool in_program = false;
-    bool in_folder_or_input = false;
+  /// Of the rank that saved on this machine, and the one that asks for a restore.
+  struct Pair {
+    JobTraits maker;
+    JobTraits asker;
   };
 
   explicit Ownership(Checkpoint base = {});
@@ -43,15 +45,14 @@ class Ownership {
   /// Before a Job's first checkpoint. Gives a refusal if another Job has the name.
   std::optional<std::string> claim(std::uint64_t job, const std::string& name, Checkpoint& last);
   /// For a restore.
-  Verdict judge(std::uint64_t job, const std::string& name, Differences differences,
-                Checkpoint& last);
+  Verdict judge(std::uint64_t job, const std::string& name, Pair ranks, Checkpoint& last);
   /// For a Job whose claim or restore was granted.
   Checkpoint describe(const CheckpointId& id, std::uint64_t step) const;
 
  private:
   const Owner& find(std::uint64_t job) const;
   /// Why `job` may not be the one that made the base, though it has that name.
-  const char* find_doubt(std::uint64_t job, Differences differences) const;
+  const char* find_doubt(std::uint64_t job, Pair ranks) const;
 
   Checkpoint base_;
   bool base_is_replaced_ = false;

@@ -214,6 +214,7 @@ class Restarter {
     if (attempt_ && phase() == LauncherPhase::ending) {
       attempt_->supervisor.fail(agreement_.status().cause);
       if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
+      if (agreement_.may_restart()) checkpoints_.expect_restart();
       // Ranks that are stuck get no error, so they would only sit out their grace.
       if (agreement_.status().is_stalled && agreement_.status().cause.ends_with("(--step-timeout)"))
         attempt_->supervisor.kill_ranks(now);

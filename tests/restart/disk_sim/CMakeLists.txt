@@ -21,7 +21,9 @@ function(plant_in_writer name caught_as file find replace)
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_compile_options(planted_${name} PRIVATE -O0 -Wno-unused -Wno-unused-parameter)
   target_link_libraries(planted_${name} PRIVATE disk_simulator)
-  add_test(NAME restart.disk.planted.${name} COMMAND planted_${name} --count 200)
+  # A bug may break several rules, and which shows first changes with any call to the disk.
+  string(REPLACE "|" ";" sought "${caught_as}")
+  add_test(NAME restart.disk.planted.${name} COMMAND planted_${name} --count 200 --seek ${sought})
   set_tests_properties(restart.disk.planted.${name} PROPERTIES
     PASS_REGULAR_EXPRESSION "VIOLATION (${caught_as})" LABELS "sim;no-sanitizer" TIMEOUT 300)
 endfunction()
@@ -29,9 +31,9 @@ endfunction()
 plant_in_writer(files_are_not_synced "P9: a sealed" scribe.cpp "output->sync()" "")
 plant_in_writer(names_of_parts_are_not_synced "P9: a sealed" scribe.cpp
                 "storage_.sync_folder(home)" "")
-plant_in_writer(name_of_record_is_not_synced "P9: (step|none)" scribe.cpp
+plant_in_writer(name_of_record_is_not_synced "P9: step|P9: none" scribe.cpp
                 "{home, folder_.path()}" "{folder_.path()}")
-plant_in_writer(name_of_checkpoint_is_not_synced "P9: (step|none)" scribe.cpp
+plant_in_writer(name_of_checkpoint_is_not_synced "P9: step|P9: none" scribe.cpp
                 "{home, folder_.path()}" "{home}")
 plant_in_writer(parents_are_not_synced "P9: step" tenancy.cpp
                 "sync_upwards(storage, draft)" "storage.sync_folder(draft)")

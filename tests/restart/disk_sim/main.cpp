@@ -276,18 +276,25 @@ int main(int argc, char** argv) try {
   std::uint64_t first = 0;
   std::uint64_t count = 1;
   bool traces = false;
+  std::vector<std::string> sought{""};
   app.add_option("--seed", first, "The first schedule");
   app.add_option("--count", count, "How many to run");
   app.add_flag("--trace", traces, "Print what happens");
+  app.add_option("--seek", sought, "Go on until a violation begins with one of these texts");
   CLI11_PARSE(app, argc, argv);
+  bool has_failed = false;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     World world(seed, traces);
     std::deque<Job> jobs;
     world.scheduler.run([&] { direct(world, jobs); });
     if (world.judge.violation().empty()) continue;
     fmt::print("VIOLATION {} (--seed {})\n", world.judge.violation(), seed);
-    return 1;
+    has_failed = true;
+    for (const std::string& text : sought) {
+      if (world.judge.violation().starts_with(text)) return 1;
+    }
   }
+  if (has_failed) return 1;
   fmt::print("{} schedules passed\n", count);
   return 0;
 } catch (const std::exception& error) {

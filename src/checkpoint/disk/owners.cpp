@@ -1,0 +1,82 @@
+#include "checkpoint/disk/owners.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "checkpoint/job_traits.hpp"
+
+namespace landfall::disk {
+namespace {
+
+using Claims = std::map<std::uint64_t, Claim, std::greater<>>;
+
+JobTraits traits_of(const Identity& job, bool input_is_its_path) {
+  const auto marks = [](const std::string& text) {
+    return text.empty() ? JobTraits::Marks() : JobTraits::Marks{text};
+  };
+  return {.program = marks(job.program),
+          .commands = {std::to_string(job.commands)},
+          .folder = {job.folder},
+          .input_file = marks(job.input),
+          .input = {input_is_its_path ? job.input : std::to_string(job.input_hash.value_or(0))}};
+}
+
+Claims read_claims(const Folder& folder) {
+  Claims claims;
+  for (const std::uint64_t number : folder.claims()) {
+    const std::optional<Claim> claim = folder.claim(number);
+    if (claim && !folder.awaits_rename(*claim)) claims.emplace(number, *claim);
+  }
+  return claims;
+}
+
+Identity owner_of(const Key& key, const Record& record, const Claims& claims) {
+  for (const auto& [number, claim] : claims) {
+    if (claim.is_adoption() && number > key.claim &&
+        (claim.adopted.empty() || claim.adopted.contains(key.id)))
+      return claim.owner;
+  }
+  return record.owner;
+}
+
+}  // namespace
+
+std::string describe_difference(const Identity& theirs, const Identity& mine) {
+  if (theirs.ranks != mine.ranks)
+    return fmt::format("had {} ranks, and this one has {}", theirs.ranks, mine.ranks);
+  if (theirs.name != mine.name) return "was " + name_job(theirs.name);
+  const bool has_only_path = !theirs.input_hash && !theirs.input.empty();
+  const std::optional<Trait> trait = find_difference(
+      traits_of(theirs, has_only_path), traits_of(mine, has_only_path), !mine.name.empty());
+  if (!trait) return "";
+  if (trait == Trait::program) return fmt::format("ran the program '{}'", theirs.program);
+  if (trait == Trait::commands)
+    return fmt::format("had other command lines, with '{}' on rank 0", theirs.command);
+  if (trait == Trait::folder) return "ran in " + theirs.folder;
+  if (trait == Trait::input_file || has_only_path) return "read its input from " + theirs.input;
+  return "is not known to have had the same standard input";
+}
+
+std::optional<Identity> find_owner(const Folder& folder) {
+  const Claims claims = read_claims(folder);
+  std::optional<Identity> newest;
+  for (const Key& key : folder.checkpoints()) {
+    const std::optional<Record> record = unless_damaged([&] { return folder.record_of(key); });
+    if (!record) continue;
+    const Identity owner = owner_of(key, *record, claims);
+    if (!newest) newest = owner;
+    const auto claim = claims.find(key.claim);
+    if (describe_difference(owner, *newest).empty() &&
+        (claim == claims.end() || claim->second.id == key.id))
+      continue;
+    throw MixedFolder(fmt::format(
+        "{} holds the files of two runs, as after a copy into a used folder. Copy into an empty "
+        "one, or move away one run's, such as {} of '{:.60}'",
+        folder.path().string(), folder.path_of(key).filename().string(), record->owner.command));
+  }
+  if (!newest && !claims.empty()) newest = claims.begin()->second.owner;
+  return newest;
+}
+
+}  // namespace landfall::disk

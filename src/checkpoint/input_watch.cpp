@@ -1,0 +1,138 @@
+#include "checkpoint/input_watch.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sodium.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <mutex>
+#include <optional>
+
+#include "base/fd.hpp"
+#include "bootstrap/launcher_link.hpp"
+#include "checkpoint/disk/format.hpp"
+#include "settings/settings.hpp"
+
+namespace landfall {
+namespace {
+
+mode_t input_type() {
+  struct stat status {};
+  return ::fstat(STDIN_FILENO, &status) == 0 ? status.st_mode & S_IFMT : 0;
+}
+
+bool is_first_rank() {
+  for (const char* variable : {kRankVariable, "PMI_RANK", "PMIX_RANK"}) {
+    if (const auto rank = environment_value(variable)) return *rank == "0";
+  }
+  return true;
+}
+
+/// Only while the library is being loaded: dlopen shows its symbols to the program afterwards.
+bool precedes_main() { return ::dlsym(::dlopen(nullptr, RTLD_LAZY), "lf_join") != nullptr; }
+
+bool is_empty_and_ended() {
+  pollfd input{STDIN_FILENO, POLLIN, 0};
+  return ::poll(&input, 1, 0) == 1 && input.revents == POLLHUP;
+}
+
+std::optional<std::uint64_t> hash_file() {
+  std::vector<std::byte> chunk(std::size_t{1} << 18);
+  std::uint64_t hash = 0;
+  for (off_t at = 0;;) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::pread(STDIN_FILENO, chunk.data(), chunk.size(), at));
+    if (count <= 0) return count == 0 || errno == EBADF ? std::optional(hash) : std::nullopt;
+    hash = disk::checksum_of(std::span(chunk).first(count), hash);
+    at += count;
+  }
+}
+
+/// Nothing for a socket that holds any, since its later bytes would come unnoticed.
+std::optional<std::uint64_t> hash_waiting_bytes() {
+  int count = 0;
+  if (::ioctl(STDIN_FILENO, FIONREAD, &count) < 0) return std::nullopt;
+  if (count == 0) return 0;
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) < 0) return std::nullopt;
+  const Fd out(ends[0]);
+  const Fd in(ends[1]);
+  ::fcntl(in.get(), F_SETPIPE_SZ, ::fcntl(STDIN_FILENO, F_GETPIPE_SZ));
+  std::vector<std::byte> bytes(count);
+  if (::tee(STDIN_FILENO, in.get(), count, SPLICE_F_NONBLOCK) != count ||
+      ::read(out.get(), bytes.data(), count) != count)
+    return std::nullopt;
+  return disk::checksum_of(bytes);
+}
+
+/// Follows a pipe or socket from before the program can read it.
+class StreamWatch {
+ public:
+  StreamWatch() noexcept : type_(input_type()) {
+    is_stream_ = (type_ == S_IFIFO || type_ == S_IFSOCK) && is_first_rank();
+    if (!is_stream_ || !environment_value("LANDFALL_CHECKPOINT_DIR") ||
+        environment_value("LANDFALL_JOB") || !precedes_main())
+      return;
+    is_stream_ = !is_empty_and_ended();
+    if (!is_stream_) return;
+    events_ = ::inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
+    watch_ = ::inotify_add_watch(events_, "/proc/self/fd/0", kEvents);
+  }
+
+  bool is_stream() const { return is_stream_; }
+
+  std::optional<std::uint64_t> hash() {
+    const std::scoped_lock lock(mutex_);
+    seen_ |= take_events();
+    if (!std::exchange(has_looked_, true)) {
+      const auto waiting = hash_waiting_bytes();
+      hash_ = waiting.value_or(0);
+      is_all_ = waiting && type_ == S_IFIFO && (seen_ & IN_ACCESS) == 0;
+      // The look itself counts as a read.
+      seen_ = (seen_ & IN_ACCESS) | (take_events() & IN_MODIFY);
+    }
+    const bool is_known = (seen_ & IN_ACCESS) == 0 || (is_all_ && (seen_ & IN_MODIFY) == 0);
+    return is_known ? std::optional(hash_) : std::nullopt;
+  }
+
+ private:
+  static constexpr std::uint32_t kEvents = IN_ACCESS | IN_MODIFY;
+
+  std::uint32_t take_events() const {
+    // The program may have closed the descriptor, and given its number to a file of its own.
+    if (watch_ < 0 || (::inotify_add_watch(events_, "", kEvents) < 0 && errno != ENOENT))
+      return kEvents;
+    std::uint32_t all = 0;
+    for (inotify_event event{}; ::read(events_, &event, sizeof event) > 0;) all |= event.mask;
+    return all;
+  }
+
+  mode_t type_;
+  bool is_stream_ = false;
+  int events_ = -1;  ///< Never closed, since a static Job may outlive this.
+  int watch_ = -1;
+  std::mutex mutex_;
+  bool has_looked_ = false;
+  bool is_all_ = false;  ///< The look saw all that had come until then.
+  std::uint32_t seen_ = 0;
+  std::uint64_t hash_ = 0;
+};
+
+StreamWatch stream;
+
+}  // namespace
+
+std::uint64_t hash_standard_input() {
+  std::optional<std::uint64_t> hash = stream.is_stream() ? stream.hash() : 0;
+  // A program may have put a file in the stream's place.
+  if (hash == 0 && input_type() == S_IFREG && is_first_rank()) hash = hash_file();
+  if (!hash) ::randombytes_buf(&hash.emplace(), sizeof *hash);
+  return *hash;
+}
+
+bool has_read_unknown_input() { return stream.is_stream() && !stream.hash(); }
+
+}  // namespace landfall

@@ -1,0 +1,42 @@
+// Rank 0 forms a job alone, as a model does beside its output server. It is killed once.
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <string>
+#include <vector>
+
+#include "landfall/landfall.hpp"
+
+namespace {
+
+class Alone final : public landfall::Bootstrap {
+ public:
+  int rank() const override { return 0; }
+  int size() const override { return 1; }
+  landfall::PlainVector<std::string> allgather(std::string_view mine) override {
+    return std::vector{std::string(mine)};
+  }
+};
+
+bool is_zero(const char* variable) {
+  const char* value = std::getenv(variable);
+  return value != nullptr && value == std::string("0");
+}
+
+}  // namespace
+
+int main() try {
+  if (!is_zero("LANDFALL_RANK")) return 0;
+  landfall::Job job(std::make_unique<Alone>());
+  int state = 0;
+  job.restore(state);
+  std::printf("restored %d\n", state);
+  state = 7;
+  job.checkpoint(1, state);
+  if (is_zero("LANDFALL_RESTARTS")) std::raise(SIGKILL);
+  return 0;
+} catch (const std::exception& error) {
+  std::puts(error.what());
+  return 1;
+}

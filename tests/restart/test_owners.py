@@ -1,0 +1,267 @@
+"""Whose the checkpoints on disk are, and which one a restore gets."""
+
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+
+from harness import BIN, LANDFALL, main
+from test_disk import SAVER, DiskTest, FailingDiskTest, RackTest
+
+READER = BIN / "reading_rank"
+KILL = "barrier raise=9@1#0 barrier"
+
+
+class Inputs(DiskTest):
+    def start_reader(self, line, **variables):
+        return self.start("sh", "-c", line, env={"LANDFALL_CHECKPOINT_DIR": str(self.dir),
+                                                 "AWAIT_INPUT": "1", **variables})
+
+    def assert_mismatch(self, job, reason):
+        self.assertNotEqual(job.finish(), 0, job.text)
+        self.assertRegex(job.text, f"mismatch: .*{reason}")
+
+    def assert_tells_apart(self, line):
+        self.assertIn("read 1, restored -1", self.succeeds(self.start_reader(line.format(1))))
+        other = self.start_reader(line.format(2))
+        self.assert_mismatch(other, "the same standard input")
+        self.assertNotIn("restored", other.text)
+        self.assertIn("read 1, restored 1", self.succeeds(self.start_reader(line.format(1))))
+
+    def test_a_job_is_known_by_what_waits_in_its_pipe(self):
+        self.assert_tells_apart(f"echo {{}} | {READER} after")
+        self.assert_mismatch(self.start_reader(f"{READER} after"), "the same standard input")
+
+    def test_also_if_its_launcher_repeats_that(self):
+        self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} after")
+
+    def test_and_by_the_contents_of_its_file(self):
+        self.assert_tells_apart(f"echo {{}} > input; {READER} before < input")
+
+    def test_one_that_has_emptied_its_pipe_before_it_joins_needs_a_name(self):
+        job = self.start_reader(f"echo 1 | {LANDFALL} run --max-restarts 3 {READER} before")
+        self.assert_mismatch(job, "LANDFALL_JOB=sea")
+        self.assertNotIn("restart 1", job.text)
+        self.assertEqual(self.listing(), [])
+        for restored in (-1, 1):
+            job = self.start_reader(f"echo 1 | {READER} before", LANDFALL_JOB="sea")
+            self.assertIn(f"restored {restored}", self.succeeds(job))
+
+    def test_and_is_not_taken_for_one_without_input(self):
+        self.succeeds(self.start_reader(f": | {READER} before"))
+        self.assert_mismatch(self.start_reader(f"echo 1 | {READER} before"), "the same standard")
+
+    def start_on_open_pipe(self, when):
+        job = self.start(READER, when, stdin=subprocess.PIPE,
+                         env={"LANDFALL_CHECKPOINT_DIR": str(self.dir)})
+        self.addCleanup(job.process.stdin.close)
+        return job
+
+    def test_one_that_reads_what_comes_later_needs_a_name(self):
+        job = self.start_on_open_pipe("after")
+        job.await_text("joined")
+        os.write(job.process.stdin.fileno(), b"1\n")
+        self.assert_mismatch(job, "LANDFALL_JOB=sea")
+
+    def test_a_silent_pipe_is_no_input(self):
+        self.succeeds(self.start_on_open_pipe("never"))
+        self.assertIn("restored 0", self.succeeds(self.start_reader(f"{READER} never")))
+
+
+class Members(DiskTest):
+    def test_a_member_in_another_folder_is_refused_within_one_run(self):
+        line = f"{SAVER} exit_on_error restore save=1 unfinished"
+        options = f"--nodes 2 --max-restarts 1 --checkpoint-dir {self.dir}"
+        job = self.launch(options, "sh", "-c", f"mkdir -p a b; env -C a {line} && env -C b {line}")
+        self.fails(job, "which ran in")
+        self.assertNotIn("whole", job.text)
+        self.assertIn("restored 1 whole",
+                      self.succeeds(self.launch(options, "env", "-C", "a", *line.split())))
+
+    def test_a_trial_without_a_checkpoint_does_not_hide_an_unfinished_run(self):
+        self.run_saver("--nodes 2", "restore", name="")
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        self.assert_refuses("job 'sea' has not finished", name="")
+
+    def test_a_jobs_own_folder_is_listed_but_not_taken_for_a_new_one(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        self.dir /= "sea"
+        self.assertEqual(self.listing(), [(1, "whole")])
+        self.assert_refuses("is the own folder of job 'sea'")
+
+    def test_an_empty_variable_is_an_error(self):
+        empty = {"LANDFALL_CHECKPOINT_DIR": ""}
+        self.fails(self.launch("", SAVER, "save=1", env=empty), "DIR is empty", status=2)
+        self.assertRegex(self.succeeds(self.start(SAVER, "save=1", env=empty)),
+                         "invalid_argument: .*DIR is empty")
+
+    def test_a_job_of_some_ranks_restarts_from_the_disk(self):
+        options = "--nodes 2 --max-restarts 1"
+        job = self.launch(f"{options} --checkpoint-dir {self.dir}", BIN / "partial_rank")
+        self.assertIn("restored 7", self.succeeds(job))
+        job = self.launch(options, BIN / "partial_rank")
+        self.fails(job)
+        self.assertRegex(job.text, "1 of the launcher's 2 ranks.* add --checkpoint-dir")
+
+
+class Copies(DiskTest):
+    def mix(self, first, second, name):
+        self.run_saver("--nodes 2", first, name=name)
+        backup = self.dir.rename(self.dir.with_name("backup"))
+        self.run_saver("--nodes 2", second, name=name)
+        shutil.copytree(backup, self.dir, dirs_exist_ok=True)
+
+    def test_a_backup_over_another_jobs_folder_is_refused(self):
+        self.mix("restore save=1 unfinished", "save=5 save=6 unfinished", "")
+        self.assert_refuses("the files of two runs", steps="restore save=1 unfinished", name="")
+        self.listing(1)
+        self.fails(self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea"), "two runs")
+
+    def test_so_is_one_over_another_run_of_its_name(self):
+        self.mix("save=1 unfinished", "save=5 save=6 unfinished", "sea")
+        self.assert_refuses("the files of two runs")
+
+    def test_a_checkpoint_without_its_claim_does_not_outrank_later_ones(self):
+        for step in (1, 2, 3):
+            self.run_saver("--nodes 2", f"save={step} unfinished")
+        for claim in list(self.dir.glob("*/claim-*")):
+            shutil.rmtree(claim)
+        self.assertIn("restored 3 whole", self.run_saver("--nodes 2", "restore save=4 unfinished"))
+        self.assertEqual(self.listing(), [(4, "whole"), (3, "whole")])
+        self.assert_restores(4)
+
+    def test_the_listing_fails_a_copy_that_lacks_its_checkpoints(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        shutil.rmtree(self.newest())
+        self.assertEqual(self.listing(1), [])
+
+    def test_the_listing_fails_a_folder_that_it_may_not_read(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        (self.dir / "sea").chmod(0)
+        self.addCleanup((self.dir / "sea").chmod, 0o700)
+        humbly = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.getuid() == 0)
+        self.fails(self.start(*humbly, LANDFALL, "checkpoints", self.dir), "Permission denied",
+                   status=2)
+
+
+class Adoptions(DiskTest):
+    def adopt(self, **variables):
+        return self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea", env=variables)
+
+    def test_a_trial_of_the_new_name_gives_way(self):
+        self.run_saver("--nodes 2", "restore")
+        self.run_saver("--nodes 2", "save=1 unfinished", name="")
+        self.succeeds(self.adopt())
+        self.run_saver("--nodes 2", "restore save=2 unfinished")
+        self.assertEqual(self.listing(), [(2, "whole"), (1, "whole")])
+        self.assert_restores(2)
+
+    def test_the_users_file_does_not_and_the_old_line_goes_on(self):
+        line = ("--nodes 2", "restore save=1 unfinished")
+        self.run_saver(*line, name="")
+        (self.dir / "sea").mkdir()
+        (self.dir / "sea" / "notes").touch()
+        self.fails(self.adopt(), "notes is in the way")
+        self.assertIn("restored 1 whole", self.run_saver(*line, name=""))
+
+    def test_a_command_that_is_killed_changes_nothing(self):
+        self.run_saver("--nodes 2", "restore save=1", name="")
+        for rename in itertools.count(1):
+            command = self.adopt(LD_PRELOAD=str(BIN / "libdying_command.so"),
+                                 FATAL_RENAME=str(rename))
+            if command.finish() != -signal.SIGKILL:
+                break
+            self.assert_refuses("holds a finished run", steps="restore save=1", name="")
+        self.assertGreater(rename, 3)
+        self.assert_restores(1)
+
+
+class Restarts(DiskTest):
+    OPTIONS = "--nodes 2 --max-restarts 1"
+
+    def test_a_restore_from_the_disk_is_held_in_memory(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        job = self.saver(self.OPTIONS, f"restore await_file=go {KILL}")
+        job.await_text("restored 1 whole", 2)
+        self.dir.rename(self.dir.with_name("moved"))
+        self.touch("go")
+        self.assertEqual(self.succeeds(job).count("restored 1 whole"), 4, job.text)
+
+    def test_damaged_memory_gives_way_to_the_disk(self):
+        for name, first in (("sea", "restore#1"), ("ice", "resize_as_saved#1 restore#1")):
+            text = self.run_saver(self.OPTIONS, f"{first} save=5#0 wait_for_disk#0 damage=5,1#0 "
+                                  + KILL, name=name)
+            self.assertIn("going back to the checkpoint of step 5", text)
+            self.assertEqual(text.count("restored 5 whole"), 2, text)
+
+    def test_a_purge_of_old_files_does_not_cost_a_run_its_folder(self):
+        job = self.saver(self.OPTIONS, f"restore save=1#0 wait_for_disk#0 await_file=go {KILL} "
+                         "save=2 unfinished")
+        job.await_text("the disk has it", 2)
+        next(self.dir.glob("*/claim-*/owner")).unlink()
+        self.touch("go")
+        self.assertNotIn("taken over", self.succeeds(job))
+        self.assert_restores(2)
+
+    def test_a_run_keeps_its_folder_between_attempts(self):
+        job = self.saver(self.OPTIONS, "say=reading#1 await_file=go#1 restore save=1#0 "
+                         f"wait_for_disk#0 {KILL} save=2 unfinished")
+        job.await_text("reading", 2)
+        self.assert_refuses("is in use by a job on")
+        self.touch("go")
+        self.succeeds(job)
+        self.assert_restores(2)
+
+
+class LateClaims(FailingDiskTest):
+    """The disk is so full that even a rename fails."""
+
+    def test_a_run_that_has_left_no_trace_gets_the_folder_after_a_restart(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        self.touch("unrenamable")
+        job = self.saver("--nodes 2 --max-restarts 1", f"restore save=2#0 {KILL} save=3 "
+                         "await_file=go wait_for_disk unfinished")
+        job.await_text("saved 3", 2)
+        self.mend("unrenamable")
+        self.touch("go")
+        self.assertEqual(self.succeeds(job).count("the disk has it"), 2, job.text)
+        self.assert_restores(3)
+
+    def test_a_job_replaces_nothing_that_a_woken_one_has_reported_meanwhile(self):
+        self.touch("lockless")
+        old = self.saver("--nodes 2", "save=1 wait_for_disk await_file=wake save=9 wait_for_disk "
+                         "unfinished")
+        old.await_text("the disk has it", 2)
+        writers = self.processes("landfall-writer")
+        self.freeze(writers)
+        (self.folder / "new").mkdir()
+        self.touch("new/lockless", "new/unrenamable")
+        new = self.launch(f"--nodes 2 --checkpoint-dir {self.dir}", "env", "-C", "new",
+                          "LANDFALL_JOB=sea", SAVER, "restore", "await_file=go", "save=2",
+                          "wait_for_disk", "unfinished")
+        new.await_text("restored 1 whole", 2)
+        self.signal_all(writers, signal.SIGCONT)
+        self.touch("wake")
+        self.assertEqual(self.succeeds(old).count("the disk has it"), 4)
+        self.mend("new/unrenamable")
+        self.touch("new/go")
+        self.assertIn("the disk lacks it", self.succeeds(new))
+        self.assert_restores(9)
+
+
+class Losses(RackTest):
+    def test_a_job_does_not_begin_afresh_if_neither_memory_nor_disk_has_its_checkpoint(self):
+        self.touch("full")
+        launchers = self.launch_all(5, "--nodes 3 --spare-nodes 2 --max-restarts 1 "
+                                    "--startup-timeout 1h", "restore#1 save=1#0 await_error#0")
+        for launcher in launchers[:3]:
+            launcher.await_text("saved 1")
+        self.lose(launchers[1:3])
+        self.await_end_of_all()
+        self.fails(launchers[0], "is lost", "none has reached")
+        self.assertNotIn("restored", launchers[0].text)
+
+
+if __name__ == "__main__":
+    main()
