@@ -17,14 +17,19 @@ bool wait_while_awake(Duration timeout, const auto& wait) {
   return wait(timeout);
 }
 
-/// Likewise for input, and takes the time that it has waited from `patience`.
-inline bool wait_readable_while_awake(const Fd& fd, Duration& patience) {
+/// Likewise, and takes the time that it has waited from `patience`.
+bool spend_while_awake(Duration& patience, const auto& wait) {
   return wait_while_awake(patience, [&](Duration slice) {
     const Time since = clock_now();
-    const bool is_readable = wait_readable(fd, since + slice);
+    const bool is_over = wait(slice);
     patience -= std::min(clock_now() - since, slice);
-    return is_readable;
+    return is_over;
   });
+}
+
+inline bool wait_readable_while_awake(const Fd& fd, Duration& patience) {
+  return spend_while_awake(patience,
+                           [&](Duration slice) { return wait_readable(fd, clock_now() + slice); });
 }
 
 }  // namespace landfall

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cstdint>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <optional>
 #include <random>
 #include <set>
 #include <thread>
@@ -21,6 +23,7 @@
 #include "bootstrap/attendant.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/pmix_library.hpp"
+#include "bootstrap/presence.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -124,6 +127,7 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
   /// cut short a later fence, of this program or the next: no rank goes on before all have been
   /// here.
   void joined() noexcept override {
+    presence_.reset();
     pmix_.reset();
     has_given_up_a_gather = false;
   }
@@ -208,8 +212,42 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
     return all;
   }
 
+  /// This rank's index among those that share its server, and their number.
+  std::pair<int, int> local_place() const {
+    const auto index = environment_value("OMPI_COMM_WORLD_LOCAL_RANK");
+    const auto count = environment_value("OMPI_COMM_WORLD_LOCAL_SIZE");
+    // Open MPI 4's server may list the peers of another machine.
+    if (index && count) return {parse_count(*index, 0, INT_MAX), parse_count(*count, 1, INT_MAX)};
+    const Value list = get(PMIX_RANK_WILDCARD, PMIX_LOCAL_PEERS, PMIX_STRING);
+    const auto peers = split(list ? list->data.string : "", ',');
+    const auto self = std::ranges::find(peers, std::to_string(rank_));
+    if (self == peers.end()) return {0, 1};
+    return {self - peers.begin(), peers.size()};
+  }
+
+  /// A server ends an open fence without any of its ranks that disconnects, as MPI_Finalize and
+  /// the end of an earlier program do. So no rank opens one before those of its machine are all
+  /// here. See journal/bugs/join-fails-after-mpi-finalize.md.
+  void await_neighbours(Duration& patience) {
+    const auto [index, count] = local_place();
+    Presence& presence = presence_.emplace(
+        environment_value("PMIX_SERVER_URI2").value_or("") + pmix_->self.nspace, index, count);
+    // Ranks that have since moved to other network namespaces still meet in the fence.
+    Duration half = patience / 2;
+    patience -= half;
+    spend_while_awake(half, [&](Duration time) {
+      const Time end = clock_now() + time;
+      while (!presence.have_all_come() && clock_now() < end)
+        std::this_thread::sleep_for(kRollCallPause);
+      return presence.have_all_come();
+    });
+    patience += half;
+  }
+
   /// Not every launcher honours PMIX_TIMEOUT, so the deadline is kept here.
-  void await_all(const std::string& key) const {
+  void await_all(const std::string& key) {
+    Duration patience = timeout_;
+    if (!presence_) await_neighbours(patience);
     auto fence = start_call(everybody(), key, [this](Call* call) {
       call->info = pmix_flag(PMIX_COLLECT_DATA);
       return pmix_->fence_nb(call->processes.data(), call->processes.size(), &call->info, 1,
@@ -218,7 +256,7 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
     const auto await_fence = [&](Duration time) {
       return fence.wait_for(time) != std::future_status::timeout;
     };
-    if (!wait_while_awake(timeout_, await_fence)) {
+    if (!wait_while_awake(patience, await_fence)) {
       const std::vector<int> ranks = missing(key, kRollCallTime);
       // Only the first key may be left from an earlier program. Any other shows that its rank came.
       fences_have_stalled = ranks.empty() && key != kFirstKey && can_do_without_fences();
@@ -306,6 +344,7 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
   int rank_ = static_cast<int>(pmix_->self.rank);
   int size_ = job_size();
   int rounds_ = 0;
+  std::optional<Presence> presence_;
   std::string daemon_ = find_open_mpi_daemon();
 };
 

@@ -29,6 +29,11 @@ own = call("PMI_PORT", 0)
 own.sendall(b"cmd=initack pmiid=0\\ncmd=finalize\\n")
 print(own.makefile().read())
 """
+# Rank 1 disconnects from PMIx, as MPI_Finalize does, while the others wait for it in their join.
+DISCONNECTS_LATE = f"""
+{GATHER} gather=1 await_file=joining.0@1 await_file=joining.2@1 sleep=300ms@1 &&
+  {GATHER} write=joining gather=3 joined say=joined
+"""
 
 
 class OpenMpi(JoinTest):
@@ -58,6 +63,10 @@ class OpenMpi(JoinTest):
         first = f"{GATHER} gather=1 joined sleep=2s@1 sleep=500ms"
         job = self.mpirun("sh", "-c", f"{first} && {STEPPER} 1", LANDFALL_STARTUP_TIMEOUT="20s")
         self.assertEqual(self.succeeds(job).count("of 3 on 1 nodes"), 3)
+
+    def test_a_rank_may_disconnect_while_the_others_join(self):
+        text = self.succeeds(self.mpirun("sh", "-c", DISCONNECTS_LATE))
+        self.assertEqual(text.count("of 3: joined"), 3, text)
 
     def test_a_lone_rank_joins_after_the_server_has_counted_it_out(self):
         # A crash while connected does what the server now and then does after a disconnection.
@@ -323,6 +332,11 @@ class Slurm(LaunchTest):
     def test_the_example_with_pmix(self):
         text = self.in_slurm(f"batch {EXAMPLES}/job.sbatch stepping_rank 2")
         self.assertEqual(text.count("of 4 on"), 4, text)
+
+    def test_a_rank_may_disconnect_while_those_of_two_nodes_join(self):
+        (self.folder / "task").write_text(DISCONNECTS_LATE)
+        text = self.in_slurm("LANDFALL_STARTUP_TIMEOUT=20s srun -N2 -n4 --mpi=pmix sh task")
+        self.assertEqual(text.count("of 4: joined"), 4, text)
 
     def test_the_example_without_pmix(self):
         text = self.in_slurm(f"batch {EXAMPLES}/without_pmix.sbatch stepping_rank 2")
