@@ -2,15 +2,19 @@
 
 #include <unistd.h>
 
+#include <vector>
+
 #include "bootstrap/pmix_library.hpp"
 
 int main() {
   const landfall::PmixLibrary pmix;
-  pmix_proc_t all = pmix.self;
-  all.rank = PMIX_RANK_WILDCARD;
+  // PMIx would not pair a wildcard's fence with Landfall's, which lists the ranks.
+  constexpr pmix_rank_t kRanks = 5;
+  std::vector<pmix_proc_t> all(kRanks, pmix.self);
+  for (pmix_rank_t rank = 0; rank < kRanks; ++rank) all[rank].rank = rank;
   const pmix_info_t collect = landfall::pmix_flag(PMIX_COLLECT_DATA);
   pmix.commit();
   pmix.fence_nb(
-      &all, 1, &collect, 1, [](pmix_status_t, void*) {}, nullptr);
+      all.data(), all.size(), &collect, 1, [](pmix_status_t, void*) {}, nullptr);
   pause();
 }

@@ -34,6 +34,8 @@ DISCONNECTS_LATE = f"""
 {GATHER} gather=1 await_file=joining.0@1 await_file=joining.2@1 sleep=300ms@1 &&
   {GATHER} write=joining gather=3 joined say=joined
 """
+# The shell stays, so that mpirun ends no other rank.
+REPORTS_STATUS = ("sh", "-c", '"$@"; echo "exited with $?"; exec sleep 1h', "sh")
 
 
 class OpenMpi(JoinTest):
@@ -45,6 +47,20 @@ class OpenMpi(JoinTest):
     def mpirun(self, *command, **variables):
         return self.start(os.environ["MPIRUN"], "--oversubscribe", "-np", 3, *command,
                           env={**self.environment(), **variables})
+
+    def kill_all(self):
+        """With a fence left open, mpirun can hang or crash in its own ending."""
+        for pid in self.processes():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        self.await_end_of_all()
+
+    def ranks_fail(self, job, count):
+        """For ranks that run under REPORTS_STATUS."""
+        job.await_text("exited with", count)
+        self.kill_all()
+        self.assertEqual(job.text.count("exited with 1\n"), count, job.text)
+        return job.text
 
     def test_forms_one_job_after_another(self):
         self.assertEqual(self.succeeds(self.mpirun(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
@@ -131,9 +147,9 @@ class OpenMpi(JoinTest):
         self.assertNotIn("sum", job.text)
 
     def test_the_deadline_names_the_missing_rank(self):
-        job = self.mpirun(GATHER, "sleep=1h@1", "gather=1", LANDFALL_STARTUP_TIMEOUT="4s")
-        self.assertNotEqual(job.finish(), 0)
-        self.assertRegex(job.text, r"rank 1 \(on .+\) did not join within 4s")
+        job = self.mpirun(*REPORTS_STATUS, GATHER, "sleep=1h@1", "gather=1",
+                          LANDFALL_STARTUP_TIMEOUT="4s")
+        self.assertRegex(self.ranks_fail(job, 2), r"rank 1 \(on .+\) did not join within 4s")
 
     def test_a_suspension_in_the_join_makes_nobody_late(self):
         self.succeeds(self.suspend_in_the_join(
@@ -143,20 +159,16 @@ class OpenMpi(JoinTest):
         job = self.mpirun(GATHER, "sleep=1h@1", "try_gather", "try_gather", "sleep=1h",
                           LANDFALL_STARTUP_TIMEOUT="1s")
         job.await_text("rank 0 of 3", 2)
-        # With a fence left open, mpirun can hang in its own ending.
-        for pid in self.processes():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-        self.await_end_of_all()
+        self.kill_all()
         first, second = (line for line in job.text.splitlines() if "rank 0 of 3" in line)
         self.assertNotIn("tried again", first)
         self.assertIn("tried again after a failed start-up", second)
 
     def test_ranks_in_the_fence_of_another_library_are_named(self):
-        job = self.mpirun(GATHER, "gather=1", ":", "-np", 2, BIN / "pmix_stranger",
+        job = self.mpirun(*REPORTS_STATUS, GATHER, "gather=1", ":", "-np", 2, BIN / "pmix_stranger",
                           LANDFALL_STARTUP_TIMEOUT="6s")
-        self.assertNotEqual(job.finish(), 0)
-        self.assertRegex(job.text, r"ranks 3[-,]4 \(on .+\) did not join")
+        self.assertRegex(self.ranks_fail(job, 3),
+                         r"ranks 3[-,]4 \(on .+\) did not join\. Do all ranks start Landfall")
 
 
 class Mpich(JoinTest):
