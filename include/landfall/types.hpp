@@ -33,7 +33,8 @@ concept ReceiverOf = Elements<R> && std::same_as<ElementOf<R>, ElementOf<S>> &&
 
 /// What allreduce combines: integers of 1 to 8 bytes, float and double.
 template <class T>
-concept Number = std::is_arithmetic_v<T> && !std::same_as<T, bool> && sizeof(T) <= 8;
+concept Number = std::is_arithmetic_v<T> && !std::same_as<std::remove_cv_t<T>, bool> &&
+                 sizeof(T) <= 8 && (std::integral<T> || sizeof(T) >= 4);
 
 /// What the atomics work on: integers of 4 or 8 bytes.
 template <class T>
