@@ -28,7 +28,12 @@ void require_writable(const std::string& picture) {
 Outcome run_steps(landfall::Job& job, Model& model, const Options& options, Report& report) {
   const landfall::Team& world = job.world();
   const int every = options.checkpoint_every;
-  const int done = every == 0 ? 0 : model.restore(job);
+  const Sea sea{options.grid.extent(Axis::x), options.grid.extent(Axis::y), options.seed};
+  const int done = every == 0 ? 0 : model.restore(job, sea);
+  if (done > options.steps) {
+    throw CheckFailed(
+        fmt::format("the checkpoint is of step {}, beyond --steps {}", done, options.steps));
+  }
   report.resume(done);
   Outcome outcome;
   Arrivals arrivals;
@@ -44,7 +49,7 @@ Outcome run_steps(landfall::Job& job, Model& model, const Options& options, Repo
     outcome.step_times.push_back(milliseconds_since(step_start));
     report.progress(step, model.audit().drift());
     if (every != 0 && step % every == 0 && step < options.steps) {
-      model.checkpoint(job, step);
+      model.checkpoint(job, step, sea);
       report.note_on_disk(job.step_on_disk());
     }
   }

@@ -1,5 +1,7 @@
 #include "model.hpp"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 namespace brinewave {
@@ -43,14 +45,23 @@ void Model::settle() {
   audit_.check(slab_);
 }
 
-void Model::checkpoint(landfall::Job& job, int step) {
+void Model::checkpoint(landfall::Job& job, int step, const Sea& sea) {
   audit_.check(slab_);
-  job.checkpoint(step, cells_, slab_.along(), focusing_owed_, audit_.totals());
+  job.checkpoint(step, cells_, slab_.along(), focusing_owed_, audit_.totals(), sea);
 }
 
-int Model::restore(landfall::Job& job) {
+int Model::restore(landfall::Job& job, const Sea& sea) {
   Axis along = slab_.along();
-  const auto step = job.restore(cells_, along, focusing_owed_, audit_.totals());
+  Sea saved = sea;
+  // The checkpoints of version 0.5.0 do not name their sea.
+  const auto step = job.saved_sizes().size() == 4
+                        ? job.restore(cells_, along, focusing_owed_, audit_.totals())
+                        : job.restore(cells_, along, focusing_owed_, audit_.totals(), saved);
+  if (saved != sea) {
+    throw CheckFailed(fmt::format(
+        "the checkpoint is of --grid {}x{} --seed {}, and this run has --grid {}x{} --seed {}",
+        saved.cells_x, saved.cells_y, saved.seed, sea.cells_x, sea.cells_y, sea.seed));
+  }
   slab_.set_along(along);
   return static_cast<int>(step.value_or(0));
 }

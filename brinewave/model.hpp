@@ -8,6 +8,15 @@
 
 namespace brinewave {
 
+/// The options that make two runs the same forecast.
+struct Sea {
+  std::uint64_t cells_x = 0;
+  std::uint64_t cells_y = 0;
+  std::uint64_t seed = 0;
+
+  bool operator==(const Sea&) const = default;
+};
+
 /// Steps the field by Strang splitting: half a step of focusing, dispersion, the other half.
 ///
 /// Dispersion along x and along y commute, so a step needs one transpose: it does the axis that the
@@ -30,9 +39,10 @@ class Model {
   void settle();
 
   /// Between two steps. A state that the audit would reject is never saved.
-  void checkpoint(landfall::Job& job, int step);
-  /// Returns the steps that an earlier attempt has done already.
-  int restore(landfall::Job& job);
+  void checkpoint(landfall::Job& job, int step, const Sea& sea);
+  /// Returns the steps that an earlier attempt has done already. Throws CheckFailed if they were
+  /// those of another sea.
+  int restore(landfall::Job& job, const Sea& sea);
 
   const Slab& slab() const { return slab_; }
   const Audit& audit() const { return audit_; }

@@ -13,8 +13,10 @@ constexpr std::chrono::seconds kLongestQuiet(3);
 /// Of a step. Among few ranks, one is often last by a hair.
 constexpr double kNotableDelay = 0.05;
 
-/// By the nearest-rank method, so the value is one that was measured.
+/// By the nearest-rank method, so the value is one that was measured. A run that resumes after
+/// its last step has none.
 double percentile(std::vector<double>& times, std::size_t percent) {
+  if (times.empty()) return 0;
   std::ranges::sort(times);
   return times[(times.size() * percent + 99) / 100 - 1];
 }

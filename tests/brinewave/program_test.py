@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from unittest.mock import patch
 
 BIN = pathlib.Path(sys.argv.pop(1))
 
@@ -35,6 +36,23 @@ class Program(unittest.TestCase):
                 self.assertEqual(result["bytes_checked"], 15 * 96 * 192 * 16)
         other = self.result("--nodes 1 --ranks-per-node 1", arguments + " --seed 2")
         self.assertNotEqual(other["field_hash"], alone["field_hash"])
+
+    def test_resumes(self):
+        sea = "--grid 32x64 --steps 10"
+        with tempfile.TemporaryDirectory() as folder, patch.dict(os.environ, LANDFALL_JOB="sea"):
+            layout = f"--nodes 2 --checkpoint-dir {folder}"
+            self.result(layout, "--grid 32x64 --steps 11 --checkpoint-every 10")
+            subprocess.run([BIN / "landfall", "checkpoints", folder, "--resume-as", "sea"],
+                           check=True)
+            for other, cause in (("--grid 64x32 --steps 11", "is of --grid 32x64 --seed 1"),
+                                 (sea + " --seed 2", "this run has --grid 32x64 --seed 2"),
+                                 ("--grid 32x64 --steps 9", "is of step 10, beyond --steps 9")):
+                run = brinewave(layout, other + " --checkpoint-every 10 --no-picture")
+                self.assertEqual(run.returncode, 1, run.stderr)
+                self.assertIn(cause, run.stderr)
+            resumed = self.result(layout, sea + " --checkpoint-every 10")
+        self.assertEqual(resumed["steps_per_second"], 0)
+        self.assertEqual(resumed["field_hash"], self.result("--nodes 2", sea)["field_hash"])
 
     def test_defaults(self):
         with tempfile.TemporaryDirectory() as folder:
