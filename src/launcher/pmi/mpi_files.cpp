@@ -1,15 +1,13 @@
 #include "launcher/pmi/mpi_files.hpp"
 
 #include <fmt/format.h>
-#include <glob.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
-#include <vector>
 
-#include "base/scope_exit.hpp"
+#include "launcher/own_files.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 
 namespace landfall {
@@ -21,15 +19,9 @@ std::uint32_t fnv1a(std::string_view text) {
   return hash;
 }
 
-std::vector<std::string> find_files(const std::string& pattern) {
-  glob_t found{};
-  ::glob(pattern.c_str(), 0, nullptr, &found);
-  const ScopeExit frees([&] { ::globfree(&found); });
-  return {found.gl_pathv, found.gl_pathv + found.gl_pathc};
-}
-
 void remove_files(const std::string& folder) {
-  for (const std::string& file : find_files(fmt::format("/dev/shm/mpich_*_{:x}_*", fnv1a(folder))))
+  for (const std::string& file :
+       find_own_files(fmt::format("/dev/shm/mpich_*_{:x}_*", fnv1a(folder))))
     ::unlink(file.c_str());
   std::error_code ignored;
   std::filesystem::remove_all(folder, ignored);
@@ -48,16 +40,21 @@ Fd lock(const std::string& folder) {
 
 }  // namespace
 
-MpiFiles::MpiFiles() : folder_("/dev/shm/landfall-mpi-" + draw_ticket()) {}
+MpiFiles::MpiFiles() : prefix_(fmt::format("/dev/shm/landfall-mpi-{}-", draw_ticket())) {}
 
-void MpiFiles::remove() const { remove_files(folder_); }
+std::string MpiFiles::draw_folder() const { return prefix_ + draw_ticket(); }
+
+void MpiFiles::remove() const {
+  for (const std::string& folder : find_own_files(prefix_ + '*')) remove_files(folder);
+}
 
 Fd create_mpi_folder(const std::string& folder) {
-  for (const std::string& other : find_files("/dev/shm/landfall-mpi-*[0-9]")) {
+  for (const std::string& other : find_own_files("/dev/shm/landfall-mpi-*[0-9]")) {
     if (lock(other)) remove_files(other);
   }
   // It gets its name only once it is locked, or another launcher could remove it.
-  const std::string draft = folder + ".new";
+  const std::string draft =
+      fmt::format("{}-{}.new", folder.substr(0, folder.rfind('-')), draw_ticket());
   checked(::mkdir(draft.c_str(), S_IRWXU), "create " + draft);
   Fd locked = lock(draft);
   checked(::rename(draft.c_str(), folder.c_str()), "create " + folder);

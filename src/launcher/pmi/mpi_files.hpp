@@ -10,18 +10,19 @@ namespace landfall {
 /// keeps them in the folder. MPICH 5 names them after the PMI store, which has the folder's name.
 class MpiFiles {
  public:
-  /// Draws the name. That comes before the keeper is forked, so that whichever of the launcher's
-  /// two processes outlives the other can remove the files.
+  /// Draws how their names begin. That comes before the keeper is forked, so that whichever of the
+  /// launcher's two processes outlives the other can remove the files.
   MpiFiles();
   MpiFiles(const MpiFiles&) = delete;
   MpiFiles& operator=(const MpiFiles&) = delete;
   ~MpiFiles() { remove(); }
 
-  const std::string& folder() const { return folder_; }
+  /// A new name for each attempt, since other users have seen the last and could take it.
+  std::string draw_folder() const;
   void remove() const;
 
  private:
-  std::string folder_;
+  std::string prefix_;
 };
 
 /// Creates the folder, which is in use while the result is open. Also removes the files of this

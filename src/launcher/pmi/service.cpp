@@ -20,9 +20,8 @@
 namespace landfall {
 namespace {
 
-std::string name_job(const Launch& launch, int restarts, const MpiFiles& files) {
-  if (!launch.seat)
-    return fmt::format("{}{:x}", kPmiJobPrefix, hash_text(files.folder(), restarts));
+std::string name_job(const Launch& launch, int restarts, const std::string& folder) {
+  if (!launch.seat) return fmt::format("{}{:x}", kPmiJobPrefix, hash_text(folder, restarts));
   // Machines may know the rendezvous host by different names.
   const std::string& rendezvous = launch.seat->rendezvous;
   const std::string run = launch.seat->run.text + rendezvous.substr(rendezvous.rfind(':'));
@@ -72,7 +71,11 @@ PmiService::Listener::Listener()
 }
 
 PmiService::PmiService(const Launch& launch, int restarts, LauncherLink link, const MpiFiles& files)
-    : launch_(launch), link_(link), files_(files), job_name_(name_job(launch, restarts, files)) {}
+    : launch_(launch),
+      link_(link),
+      files_(files),
+      folder_(files.draw_folder()),
+      job_name_(name_job(launch, restarts, folder_)) {}
 
 PmiService::~PmiService() {
   // The keeper is giving up. Ranks that still ran could make the folder again.
@@ -105,10 +108,10 @@ Variables PmiService::variables_of(int rank) const {
       {"OMPI_MCA_orte_externally_bound", "1"},
       {"OMPI_MCA_mpi_oversubscribe", is_crowded ? "1" : "0"},
       // A rank that is killed leaves these files behind.
-      {"OMPI_MCA_btl_vader_backing_directory", files_.folder()},
-      {"OMPI_MCA_osc_sm_backing_directory", files_.folder()},
-      {"OMPI_MCA_osc_rdma_backing_directory", files_.folder()},
-      {"OMPI_MCA_osc_ucx_backing_directory", files_.folder()},
+      {"OMPI_MCA_btl_vader_backing_directory", folder_},
+      {"OMPI_MCA_osc_sm_backing_directory", folder_},
+      {"OMPI_MCA_osc_rdma_backing_directory", folder_},
+      {"OMPI_MCA_osc_ucx_backing_directory", folder_},
   };
 }
 
@@ -136,7 +139,7 @@ void PmiService::start_server() {
                                     fmt::to_string(fmt::join(ranks_by_launcher(launch_), ",")),
                                     std::to_string(launch_.seat ? launch_.seat->node : 0)};
   // Other users can read arguments, and could take the folder's name first.
-  std::vector<std::string> variables = {fmt::format("{}={}", kMpiFolderVariable, files_.folder())};
+  std::vector<std::string> variables = {fmt::format("{}={}", kMpiFolderVariable, folder_)};
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (!is_pmi_variable(*entry)) variables.emplace_back(*entry);
   }

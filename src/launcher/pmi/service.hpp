@@ -52,6 +52,7 @@ class PmiService {
   const Launch& launch_;
   LauncherLink link_;
   const MpiFiles& files_;
+  std::string folder_;
   std::string job_name_;  ///< The same on all launchers.
   Listener pmix_;
   Listener pmi1_;
