@@ -23,21 +23,45 @@ std::vector<std::span<Byte>> spans_of(const lf_array* arrays, size_t count) {
   return spans;
 }
 
+std::vector<landfall::ArrayForm> forms_of(const lf_array_form* given, size_t count) {
+  std::vector<landfall::ArrayForm> forms;
+  for (const lf_array_form& form : std::span(given, given != nullptr ? count : 0)) {
+    if (form.dimensions > std::size(form.extents))
+      throw landfall::Error(landfall::Code::invalid_argument, "a form has over 16 dimensions");
+    forms.push_back({landfall::Tag(form.tag != nullptr ? form.tag : ""),
+                     std::span(form.extents).first(form.dimensions)});
+  }
+  return forms;
+}
+
 }  // namespace
 
+lf_status lf_checkpoint_forms(lf_job* job, uint64_t step, const lf_array* arrays,
+                              const lf_array_form* forms, size_t count) {
+  return guarded([&] {
+    unwrap(job).checkpoint_bytes(step, spans_of<const std::byte>(arrays, count),
+                                 forms_of(forms, count));
+  });
+}
+
+lf_status lf_restore_forms(lf_job* job, uint64_t* step, const lf_array* arrays,
+                           const lf_array_form* forms, size_t count, bool* restored) {
+  return guarded([&] {
+    required(step, "step");
+    const auto saved =
+        unwrap(job).restore_bytes(spans_of<std::byte>(arrays, count), forms_of(forms, count));
+    *step = saved.value_or(*step);
+    if (restored != nullptr) *restored = saved.has_value();
+  });
+}
+
 lf_status lf_checkpoint(lf_job* job, uint64_t step, const lf_array* arrays, size_t count) {
-  return guarded(
-      [&] { unwrap(job).checkpoint_bytes(step, spans_of<const std::byte>(arrays, count)); });
+  return lf_checkpoint_forms(job, step, arrays, nullptr, count);
 }
 
 lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* arrays, size_t count,
                      bool* restored) {
-  return guarded([&] {
-    required(step, "step");
-    const auto saved = unwrap(job).restore_bytes(spans_of<std::byte>(arrays, count));
-    *step = saved.value_or(*step);
-    if (restored != nullptr) *restored = saved.has_value();
-  });
+  return lf_restore_forms(job, step, arrays, nullptr, count, restored);
 }
 
 lf_status lf_saved_sizes(lf_job* job, size_t* bytes, size_t room, size_t* count) {

@@ -1,5 +1,5 @@
 ! Checkpoints of several arrays, whose types may differ: [lf_array(u), lf_array(mask)].
-module landfall2_checkpoint
+module landfall3_checkpoint
   use landfall2_c_api
   use landfall2_status
   use landfall2_job
@@ -13,12 +13,19 @@ module landfall2_checkpoint
     integer(c_size_t) :: bytes
   end type
 
+  type, bind(c) :: c_form
+    type(c_ptr) :: tag
+    integer(c_size_t) :: dimensions
+    integer(c_int64_t) :: extents(16)
+  end type
+
   ! Where a variable lies. It has no `stat`, so the call that takes it reports its flaw.
   type :: lf_array
     private
     ! If no function lf_array takes an argument, gfortran's error names this component.
     logical :: give_a_target_variable_of_intrinsic_type_or_lf_bytes = .true.
     type(c_array) :: place
+    type(c_form) :: form
     integer :: flaw
   end type
 
@@ -34,19 +41,23 @@ module landfall2_checkpoint
     subroutine offer_calls() bind(c, name="lf_fortran_offer_calls")
     end subroutine
 
-    integer(c_int) function c_checkpoint(job, step, arrays, count) bind(c, name="lf_checkpoint")
+    integer(c_int) function c_checkpoint(job, step, arrays, forms, count) &
+      bind(c, name="lf_checkpoint_forms")
       import
       type(c_ptr), value :: job
       integer(c_int64_t), value :: step
       type(c_array), intent(in) :: arrays(*)
+      type(c_form), intent(in) :: forms(*)
       integer(c_size_t), value :: count
     end function
 
-    integer(c_int) function c_restore(job, step, arrays, count, restored) bind(c, name="lf_restore")
+    integer(c_int) function c_restore(job, step, arrays, forms, count, restored) &
+      bind(c, name="lf_restore_forms")
       import
       type(c_ptr), value :: job
       integer(c_int64_t), intent(inout) :: step
       type(c_array), intent(in) :: arrays(*)
+      type(c_form), intent(in) :: forms(*)
       integer(c_size_t), value :: count
       logical(c_bool), intent(inout) :: restored
     end function
@@ -65,6 +76,7 @@ contains
     type(memory), intent(in) :: variable
 
     array%place = c_array(variable%address, variable%bytes)
+    array%form = c_form(variable%tag, variable%place%dimensions, variable%place%extents)
     array%flaw = variable%flaw
     if (array%flaw == SOUND .and. .not. variable%contiguous) array%flaw = STRIDED
   end function
@@ -74,6 +86,13 @@ contains
     type(c_array) :: places(size(arrays))
 
     places = arrays%place
+  end function
+
+  function forms_of(arrays) result(forms)
+    type(lf_array), intent(in) :: arrays(:)
+    type(c_form) :: forms(size(arrays))
+
+    forms = arrays%form
   end function
 
   integer(c_int) function array_status(arrays) result(status)
@@ -100,7 +119,8 @@ contains
     status = array_status(arrays)
     if (status == LF_OK) then
       call offer_calls()
-      status = c_checkpoint(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t))
+      status = c_checkpoint(job%handle, step, places_of(arrays), forms_of(arrays), &
+        size(arrays, kind=c_size_t))
     end if
     call conclude("lf_checkpoint", status, stat)
   end subroutine
@@ -128,7 +148,8 @@ contains
     found = .false.
     status = array_status(arrays)
     if (status == LF_OK) then
-      status = c_restore(job%handle, step, places_of(arrays), size(arrays, kind=c_size_t), found)
+      status = c_restore(job%handle, step, places_of(arrays), forms_of(arrays), &
+        size(arrays, kind=c_size_t), found)
     end if
     if (present(restored)) restored = found
     call conclude("lf_restore", status, stat)

@@ -14,7 +14,7 @@ module landfall
   use landfall2_job
   use landfall2_exchange, only: lf_layout
   use landfall2_memory, only: lf_bytes
-  use landfall2_checkpoint, only: lf_array, lf_checkpoint, lf_restore, lf_saved_sizes
+  use landfall3_checkpoint, only: lf_array, lf_checkpoint, lf_restore, lf_saved_sizes
   use landfall2_checkpoint_disk
   use landfall2_checkpoint_hooks
   use landfall2_join_mpi

@@ -7,13 +7,13 @@ use landfall2_status
 use landfall2_job
 use landfall2_memory
 use landfall2_exchange
-use landfall2_checkpoint, only: lf_array, array_of
+use landfall3_checkpoint, only: lf_array, array_of
 implicit none
 private
 
 public :: lf_array, lf_broadcast
 interface lf_array
-  module procedure locate
+  module procedure describe
 end interface
 interface lf_broadcast
   module procedure run_broadcast
@@ -120,10 +120,10 @@ type(memory) function view(array)
 end function
 #endif
 
-type(lf_array) function locate(variable)
+type(lf_array) function describe(variable)
   VARIABLE(variable)
 
-  locate = array_of(view(variable))
+  describe = array_of(view(variable))
 end function
 
 subroutine run_broadcast(team, data, root, stat)

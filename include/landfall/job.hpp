@@ -23,6 +23,14 @@ concept Restorable = Saveable<std::remove_cvref_t<T>> &&
     (std::is_lvalue_reference_v<T> || std::ranges::borrowed_range<T> ||
      std::ranges::view<std::remove_cv_t<T>>);
 
+/// What a checkpoint's array holds. A restore refuses one that would read its bytes as other
+/// values.
+struct ArrayForm {
+  Tag tag;
+  /// The last runs fastest. None matches any.
+  std::span<const std::int64_t> extents;
+};
+
 namespace detail {
 
 struct Exposure;
@@ -34,6 +42,11 @@ auto span_of(T& saveable) {
   } else {
     return std::span(&saveable, 1);
   }
+}
+
+template <class T>
+ArrayForm form_of(T& saveable) {
+  return {tag_of<typename decltype(span_of(saveable))::value_type>(), {}};
 }
 
 }  // namespace detail
@@ -213,16 +226,21 @@ class LANDFALL_API Job {
   /// loss of any one node.
   template <Saveable... A>
   void checkpoint(std::uint64_t step, const A&... arrays) {
-    checkpoint_bytes(step, std::array<std::span<const std::byte>, sizeof...(A)>{
-                               std::as_bytes(detail::span_of(arrays))...});
+    checkpoint_bytes(step,
+                     std::array<std::span<const std::byte>, sizeof...(A)>{
+                         std::as_bytes(detail::span_of(arrays))...},
+                     std::array<ArrayForm, sizeof...(A)>{detail::form_of(arrays)...});
   }
   // The compiler quotes this line, but would not say which part of Saveable has failed.
   template <class... A>
   void checkpoint(std::uint64_t, const A&...) = delete;  // It holds a pointer, or is not plain.
   void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays);
+  /// With a form for each array, or none.
+  void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
+                        std::span<const ArrayForm> forms);
 
-  /// Each checkpoint first runs the hooks, on its own thread and in the order of their adding. They
-  /// flush what the library cannot know, such as an ofstream or a NetCDF file. One that throws
+  /// Each checkpoint first runs the hooks, on the caller's thread and in the order of their adding.
+  /// They flush what the library cannot know, such as an ofstream or a NetCDF file. One that throws
   /// aborts the job, and no rank gets that checkpoint. A hook may make any call but a checkpoint.
   HookId before_checkpoint(std::function<void()> hook);
   /// The hook is not started again.
@@ -232,12 +250,15 @@ class LANDFALL_API Job {
   /// If there has been none, or on an error, the arrays stay as they are.
   template <Restorable... A>
   std::optional<std::uint64_t> restore(A&&... arrays) {
-    return restore_bytes(std::array<std::span<std::byte>, sizeof...(A)>{
-        std::as_writable_bytes(detail::span_of(arrays))...});
+    return restore_bytes(std::array<std::span<std::byte>, sizeof...(A)>{std::as_writable_bytes(
+                             detail::span_of(arrays))...},
+                         std::array<ArrayForm, sizeof...(A)>{detail::form_of(arrays)...});
   }
   template <class... A>
   std::optional<std::uint64_t> restore(A&&...) = delete;  // It holds a pointer, or is temporary.
   std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays);
+  std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays,
+                                             std::span<const ArrayForm> forms);
   /// Collective over the world. The bytes of each array that this rank saved in the checkpoint that
   /// restore() would take. Empty if there has been none.
   PlainVector<std::size_t> saved_sizes();

@@ -120,6 +120,20 @@ LANDFALL_API lf_status lf_checkpoint(lf_job* job, uint64_t step, const lf_array*
  * they stay as they are. `restored` may be null. */
 LANDFALL_API lf_status lf_restore(lf_job* job, uint64_t* step, const lf_array* arrays, size_t count,
                                   bool* restored);
+
+/** What an array holds. `tag` is as in a collective, or NULL. The last extent runs fastest. */
+typedef struct lf_array_form {
+  const char* tag;
+  size_t dimensions;
+  int64_t extents[16];
+} lf_array_form;
+
+/** With a form for each array. A restore that would give other values is an LF_MISMATCH. */
+LANDFALL_API lf_status lf_checkpoint_forms(lf_job* job, uint64_t step, const lf_array* arrays,
+                                           const lf_array_form* forms, size_t count);
+LANDFALL_API lf_status lf_restore_forms(lf_job* job, uint64_t* step, const lf_array* arrays,
+                                        const lf_array_form* forms, size_t count, bool* restored);
+
 /** Gives the bytes of each array that this rank saved in the checkpoint that lf_restore would take.
  * It fills at most `room` entries, and leaves the others as they are. `count`, which may be null,
  * gets the number of saved arrays, or 0 if there has been no checkpoint. */

@@ -11,8 +11,13 @@ namespace {
 /// Beyond any memory, yet safe to add up over all ranks.
 constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 48;
 
-Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& arrays) {
+Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& given) {
   job.check();
+  const auto& [arrays, forms] = given;
+  if (!forms.empty() && forms.size() != arrays.size()) {
+    throw Error(Code::invalid_argument, fmt::format("{}: {} arrays have {} forms", to_string(call),
+                                                    arrays.size(), forms.size()));
+  }
   std::uint64_t room = kMostBytes;
   for (std::size_t index = 0; index < arrays.size(); ++index) {
     const auto refuse = [&](std::string_view why) {
@@ -84,9 +89,15 @@ void Job::set_name(std::string_view name) {
 }
 
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays) {
+  checkpoint_bytes(step, arrays, {});
+}
+
+void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
+                           std::span<const ArrayForm> forms) {
+  const ConstArrays given{arrays, forms};
   run_hooks(*this, *std::shared_ptr(session_));
   Team::State& world = *world_.state_;
-  world.run_whole([&] { prepare(*this, world, Operation::checkpoint, arrays).save(step, arrays); });
+  world.run_whole([&] { prepare(*this, world, Operation::checkpoint, given).save(step, given); });
   session_->show_checkpoint(step);
 }
 
@@ -114,9 +125,15 @@ void Job::mark_unfinished() {
 }
 
 std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays) {
+  return restore_bytes(arrays, {});
+}
+
+std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays,
+                                                std::span<const ArrayForm> forms) {
+  const Arrays given{arrays, forms};
   Team::State& world = *world_.state_;
   const std::optional<std::uint64_t> step = world.run_whole(
-      [&] { return prepare(*this, world, Operation::restore, arrays).restore(arrays); });
+      [&] { return prepare(*this, world, Operation::restore, given).restore(given); });
   if (step) session_->show_checkpoint(*step);
   return step;
 }

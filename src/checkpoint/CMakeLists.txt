@@ -7,7 +7,7 @@ target_link_libraries(landfall-writer PRIVATE landfall_disk landfall_bootstrap l
 set_target_properties(landfall-writer PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/landfall)
 
-add_library(landfall_checkpoint OBJECT area.cpp checkpoints.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
+add_library(landfall_checkpoint OBJECT area.cpp array_forms.cpp checkpoints.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
                                        flush_fortran.cpp fortran_images.cpp fortran_units.cpp file_symbols.cpp input_watch.cpp
                                        null_fault.cpp registration.cpp disk_copies.cpp writer_line.cpp
                                        exit_status.cpp)

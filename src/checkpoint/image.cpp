@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/copy.hpp"
 #include "checkpoint/disk/format.hpp"
@@ -36,9 +37,9 @@ void read(const HeldPiece& image, std::uint64_t at, std::span<std::byte> into) {
 }  // namespace
 
 std::uint64_t sealed_size(ConstArrays arrays) {
-  std::uint64_t size = header_size(arrays.size()) + sizeof(CheckpointPiece::checksum);
-  for (const Bytes array : arrays) size += array.size();
-  return size;
+  std::uint64_t size = header_size(arrays.bytes.size()) + sizeof(CheckpointPiece::checksum);
+  for (const Bytes array : arrays.bytes) size += array.size();
+  return size + encode_forms(arrays.forms).size() * sizeof(std::uint64_t);
 }
 
 void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,
@@ -54,9 +55,11 @@ void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,
       work.count(slice.size());
     }
   };
-  write(bytes_of(std::uint64_t{arrays.size()}));
-  for (const Bytes array : arrays) write(bytes_of(std::uint64_t{array.size()}));
-  for (const Bytes array : arrays) write(array);
+  write(bytes_of(std::uint64_t{arrays.bytes.size()}));
+  for (const Bytes array : arrays.bytes) write(bytes_of(std::uint64_t{array.size()}));
+  for (const Bytes array : arrays.bytes) write(array);
+  const std::vector<std::uint64_t> forms = encode_forms(arrays.forms);
+  write(std::as_bytes(std::span(forms)));
   std::ranges::copy(bytes_of(checksum), image.begin());
   finish_streaming();
 }
@@ -100,21 +103,24 @@ std::vector<std::size_t> read_sizes(const HeldPiece& image) {
 
 std::string describe_misfit(const HeldPiece& image, Arrays arrays) {
   const std::vector<std::size_t> saved = read_sizes(image);
-  if (saved.size() != arrays.size()) {
-    return fmt::format("passes {} array{}, but saved {}", arrays.size(),
-                       arrays.size() == 1 ? "" : "s", saved.size());
+  if (saved.size() != arrays.bytes.size()) {
+    return fmt::format("passes {} array{}, but saved {}", arrays.bytes.size(),
+                       arrays.bytes.size() == 1 ? "" : "s", saved.size());
   }
   for (std::size_t index = 0; index < saved.size(); ++index) {
-    if (saved[index] == arrays[index].size()) continue;
+    if (saved[index] == arrays.bytes[index].size()) continue;
     return fmt::format("passes {} bytes as array {} of {}, but saved {} bytes",
-                       arrays[index].size(), index + 1, saved.size(), saved[index]);
+                       arrays.bytes[index].size(), index + 1, saved.size(), saved[index]);
   }
-  return "";
+  const std::uint64_t end = std::reduce(saved.begin(), saved.end(), header_size(saved.size()));
+  std::vector<std::uint64_t> forms((image.piece.bytes - end) / sizeof(std::uint64_t));
+  read(image, end, std::as_writable_bytes(std::span(forms)));
+  return describe_other_form(forms, arrays.forms);
 }
 
 void read_image(const HeldPiece& image, Arrays arrays) {
-  std::uint64_t at = header_size(arrays.size());
-  for (const std::span<std::byte> array : arrays)
+  std::uint64_t at = header_size(arrays.bytes.size());
+  for (const std::span<std::byte> array : arrays.bytes)
     read(image, std::exchange(at, at + array.size()), array);
 }
 

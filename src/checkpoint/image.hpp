@@ -6,15 +6,21 @@
 
 #include "base/long_work.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
+#include "checkpoint/array_forms.hpp"
 
-// A rank's arrays as one run of bytes: their number, their sizes, and then each in turn.
+// A rank's arrays as one run of bytes: their number, their sizes, each in turn, and their forms.
 // Images go to disk as they are, so docs/checkpoint-format.md fixes this layout.
 // A sealed image ends with its checksum, which so needs no collective of its own.
 
 namespace landfall {
 
-using ConstArrays = std::span<const Bytes>;
-using Arrays = std::span<const std::span<std::byte>>;
+template <class Byte>
+struct ArrayList {
+  std::span<const std::span<Byte>> bytes;
+  std::span<const ArrayForm> forms;  ///< One for each, or none.
+};
+using ConstArrays = ArrayList<const std::byte>;
+using Arrays = ArrayList<std::byte>;
 
 std::uint64_t sealed_size(ConstArrays arrays);
 void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,

@@ -18,6 +18,8 @@ endforeach()
 
 add_executable(hooked_rank hooked_rank.cpp)
 target_link_libraries(hooked_rank PRIVATE landfall fmt::fmt Threads::Threads)
+add_executable(typed_rank typed_rank.cpp)
+target_link_libraries(typed_rank PRIVATE landfall fmt::fmt)
 add_executable(hooked_c_rank hooked_c_rank.c)
 target_link_libraries(hooked_c_rank PRIVATE landfall)
 add_executable(saving_rank saving_rank.cpp)
@@ -35,11 +37,12 @@ if(LANDFALL_FORTRAN)
   add_executable(hidden_buffering_rank buffering_rank.f90)
   add_executable(hooked_fortran_rank hooked_fortran_rank.f90)
   add_executable(plugin_host plugin_host.f90)
+  add_executable(shaped_rank shaped_rank.f90)
   add_executable(unit_forms unit_forms.f90)
   add_executable(static_unit_forms unit_forms.f90)
   foreach(program IN ITEMS fortran_restart buffering_rank static_buffering_rank unit_forms
                            static_unit_forms hidden_buffering_rank hooked_fortran_rank plugin_host
-                           fortran_in_shifts)
+                           fortran_in_shifts shaped_rank)
     set_target_properties(${program} PROPERTIES Fortran_MODULE_DIRECTORY ${program}.modules)
     target_link_libraries(${program} PRIVATE landfall_fortran Threads::Threads)
     target_compile_options(${program} PRIVATE ${LANDFALL_STRICT_FORTRAN})
@@ -183,6 +186,10 @@ add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart Smal
                   Pairs ClosedPorts OutagesBehindClosedPorts LateFirewalls FixedPorts
                   TrialsAcrossPairs PartedLaunchers DeadNetworks)
 add_restart_tests(machines Interrupts)
+add_restart_tests(forms Types)
+if(LANDFALL_FORTRAN)
+  add_restart_tests(forms Shapes)
+endif()
 add_restart_tests(cards OneDead AllDead FastestDead Ipv6)
 add_test(NAME restart.model_of_votes
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/model_of_votes.py)
