@@ -158,7 +158,7 @@ std::optional<WriterLine::Answer> WriterLine::read(std::optional<std::uint64_t> 
     has_told_of_silence_ = false;
     if (message.at(0) == disk::kPulse) continue;
     if (message[0] == disk::kStatus) {
-      status_ = {disk::number_at(message, 1), disk::number_at(message, 2), {}};
+      status_ = {disk::number_at(message, 1), false, disk::number_at(message, 2), {}};
       if (message.at(3) == "1") status_.step_on_disk = disk::number_at(message, 4);
     } else if (disk::number_at(message, 1) == awaited) {
       return Answer{message[0], {message.begin() + 2, message.end()}};

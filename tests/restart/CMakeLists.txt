@@ -160,6 +160,11 @@ set_target_properties(dying_command PROPERTIES C_VISIBILITY_PRESET default
 add_restart_tests(owners Inputs Members Copies Restarts Adoptions LateClaims Losses)
 set_tests_properties(restart.owners.Adoptions restart.owners.LateClaims restart.owners.Losses
                      PROPERTIES LABELS no-sanitizer)
+foreach(test room.Removals room.Errors)
+  string(REPLACE . ";" file_and_class disk_${test})
+  add_restart_tests(${file_and_class})
+  set_tests_properties(restart.disk_${test} PROPERTIES LABELS no-sanitizer)
+endforeach()
 add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares Inputs Moves
                   MovesWithoutHost
                   LastNodes PausedHosts Sleepers MuteNameServers CutLoops

@@ -2,8 +2,11 @@
    in the working folder: "full", "unsyncable" and "stalled". With "lockless", locks do nothing.
    With "unremovable", removals wait. With "small", the files in $DISK hold at most $DISK_BYTES, and
    a write beyond that makes the folder "overflowed". With "unreadable", reads of pieces fail, and
-   with "unreadable_once", one does. */
+   with "unreadable_once", one does. With "stale", the first checkpoint cannot be removed, and with
+   "stuck" not renamed. With "stale_on_N", node N's syncs fail, and with "unsyncable_records" those
+   of a folder that has a record. With "cached", no listing shows a record or node 1's part. */
 
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <ftw.h>
@@ -18,6 +21,20 @@
 
 static bool is(const char* fault) {
   return strcmp(program_invocation_short_name, "landfall-writer") == 0 && access(fault, F_OK) == 0;
+}
+
+static bool is_on_this_node(const char* fault) {
+  const char* node = getenv("LANDFALL_NODE");
+  char* name = NULL;
+  if (node == NULL || asprintf(&name, "%s_on_%s", fault, node) < 0) return false;
+  const bool result = is(name);
+  free(name);
+  return result;
+}
+
+static int fail_with(int error) {
+  errno = error;
+  return -1;
 }
 
 static bool fails(const char* fault, int error) {
@@ -68,13 +85,29 @@ int mkdir(const char* path, mode_t mode) {
 
 int remove(const char* path) {
   while (is("unremovable") && strstr(path, "tmp-checkpoint") != NULL) usleep(10000);
+  if (is("stale") && strstr(path, "tmp-checkpoint-000001-000001") != NULL) return fail_with(ESTALE);
   return unlink(path) == 0 ? 0 : rmdir(path);
 }
 
-int fsync(int fd) { return fails("unsyncable", EIO) ? -1 : (int)syscall(SYS_fsync, fd); }
+int fsync(int fd) {
+  if (is_on_this_node("stale")) return fail_with(ESTALE);
+  if (is("unsyncable_records") && faccessat(fd, "record", F_OK, 0) == 0) return fail_with(EIO);
+  return fails("unsyncable", EIO) ? -1 : (int)syscall(SYS_fsync, fd);
+}
+
+struct dirent* readdir(DIR* folder) {
+  for (;;) {
+    struct dirent* entry = (struct dirent*)readdir64(folder);
+    if (entry == NULL ||
+        (strcmp(entry->d_name, "part-1") != 0 && strcmp(entry->d_name, "record") != 0) ||
+        !is("cached"))
+      return entry;
+  }
+}
 
 /* With "unrenamable", a rename finds no room, as where a file system copies on write. */
 int rename(const char* from, const char* to) {
+  if (is("stuck") && strstr(to, "tmp-checkpoint-000001-000001") != NULL) return fail_with(EPERM);
   if (!is("unrenamable")) return renameat(AT_FDCWD, from, AT_FDCWD, to);
   errno = ENOSPC;
   return -1;

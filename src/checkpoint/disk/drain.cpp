@@ -10,25 +10,32 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLookPeriod = 25ms;
 /// A node whose file has not grown for so long is taken for lost. If it is not, its part is only
 /// written twice.
 constexpr Duration kQuiet = 1s;
 /// How long a node with a full disk waits for node 0 to remove an old checkpoint.
 constexpr Duration kLongestRemoval = 10s;
+/// A file does not grow while it is synced. Node 0 waits so long before it reports an older step.
+constexpr Duration kLongestSync = 10s;
+
+constexpr const char* kCannotFollow = "cannot follow the other nodes";
 
 bool may_pass(const DiskError& error) { return error.is_lack_of_room() || error.number == EIO; }
 
 }  // namespace
 
-bool Drain::guarded(const std::string& failure, const std::function<void()>& work) {
+bool Drain::guarded(const std::string& failure, const std::function<void()>& work,
+                    std::uint64_t sequence) {
   if (is_refused_) return false;
   try {
     work();
     return true;
   } catch (const DiskError& error) {
-    // Node 0 removes a checkpoint that a newer one has overtaken, whoever is still writing it.
-    if (error.number == ENOENT || error.number == ESTALE) return false;
+    if (error.is_absence() && may_be_removed(sequence)) return false;
+    if (error.number == EIDRM) {  // The folder has been removed.
+      status_.step_on_disk.reset();
+      host_.show(status_);
+    }
     if (told_.insert(error.number).second) host_.say(failure + ": " + error.what());
   } catch (const Refusal& refusal) {
     is_refused_ = true;
@@ -37,6 +44,13 @@ bool Drain::guarded(const std::string& failure, const std::function<void()>& wor
     if (node_ == 0) host_.say(fmt::format("no more checkpoints go to disk: {}", refusal.what()));
   }
   return false;
+}
+
+bool Drain::may_be_removed(std::uint64_t sequence) {
+  const auto held = host_.orders().held;
+  if (node_ == 0 || held.upper_bound(sequence) == held.end()) return false;
+  if (excused_ == 0) excused_ = sequence;
+  return excused_ == sequence;  // Two in a row are a fault of the disk.
 }
 
 void Drain::open(Tenancy::Right right, const Tenancy::Patience& patience) {
@@ -59,39 +73,95 @@ void Drain::open(Tenancy::Right right, const Tenancy::Patience& patience) {
 
 void Drain::take() {
   if (!opening_ || tenancy_.is_held()) return;
+  const bool lacks_own_run = opening_->first == Tenancy::Right::resume &&
+                             tenancy_.claim().attempt > 1 && tenancy_.folder().claims().empty();
   try {
     tenancy_.take(opening_->first, opening_->second);
   } catch (const DiskError& error) {
     if (!may_pass(error) || !tenancy_.displace() || !error.is_lack_of_room()) throw;
     // What a killed job has left may be all that fills the disk.
-    scribe_.remove_before(last_but_one_, tenancy_.first_key(),
-                          last_ == Key{} ? std::set<Key>() : damaged_);
+    tell_of(scribe_.remove_before(last_but_one_, tenancy_.first_key(),
+                                  last_ == Key{} ? std::set<Key>() : damaged_));
     tenancy_.take(opening_->first, opening_->second);
   }
-  if (last_ != Key{}) return;
+  status_.has_claim = true;
+  host_.show(status_);
+  if (lacks_own_run) {
+    host_.say(
+        fmt::format("{} on node 0 lacks what this run has written there. It was removed, or is not "
+                    "shared with this machine",
+                    tenancy_.folder().root().string()));
+  }
+  if (last_ != Key{} || restored_) return;
   // A writer that replaces a killed one finds checkpoints under its own claim.
-  if (const auto newest = tenancy_.folder().newest(tenancy_.key_of(UINT64_MAX)))
+  if (const auto newest = find_sound(tenancy_.key_of(UINT64_MAX)))
     note_restored(newest->first, newest->second.step);
 }
 
+std::optional<std::pair<Key, Record>> Drain::find_sound(const Key& limit) {
+  auto newest = tenancy_.folder().newest(
+      limit, [&](const Key& key, const DiskError&) { damaged_.insert(key); });
+  if (!newest || !scribe_.is_passed_over(newest->first)) return newest;
+  damaged_.insert(newest->first);
+  return find_sound(newest->first);
+}
+
+std::optional<bool> Drain::join() {
+  try {
+    scribe_.probe(tenancy_.folder().path());
+    return tenancy_.find();
+  } catch (const DiskError& error) {
+    if (error.number == ENOENT) return false;
+    if (!may_pass(error)) throw;
+    return std::nullopt;
+  }
+}
+
+void Drain::note_damaged(const Key& key) {
+  damaged_.insert(key);
+  guarded("a damaged checkpoint is not marked", [&] { scribe_.mark_passed_over(key); });
+}
+
 void Drain::note_restored(const Key& key, std::uint64_t step) {
-  const Folder& folder = tenancy_.folder();
   last_ = last_but_one_ = {};
   status_.step_on_disk.reset();
-  guarded(fmt::format("the checkpoint of step {} may not be on disk", step), [&] {
-    // Its writer may have been killed between the record and these.
-    folder.storage().sync_folder(folder.path_of(key));
-    folder.storage().sync_folder(folder.path());
-    last_ = key;
-    status_.step_on_disk = step;
-    for (const Key& each : folder.checkpoints()) {
-      if (last_but_one_ < each && each < key && folder.is_sealed(each)) {
-        folder.storage().sync_folder(folder.path_of(each));
-        last_but_one_ = each;
-      }
-    }
-  });
+  restored_ = {key, step};
+  count_restored();
   host_.show(status_);
+}
+
+void Drain::count_restored() {
+  if (!restored_) return;
+  const std::pair restored = *restored_;
+  const Folder& folder = tenancy_.folder();
+  guarded(fmt::format("the checkpoint of step {} may not be on disk", restored.second), [&] {
+    // Its writer may have been killed between the record and these.
+    folder.storage().sync_folder(folder.path_of(restored.first));
+    folder.storage().sync_folder(folder.path());
+    count(restored.first, restored.second);
+    if (const auto older = find_sound(restored.first)) {
+      folder.storage().sync_folder(folder.path_of(older->first));
+      last_but_one_ = std::max(last_but_one_, older->first);
+    }
+    restored_.reset();
+  });
+}
+
+void Drain::count(const Key& key, std::uint64_t step) {
+  try {
+    if (node_ == 0 && tenancy_.is_held()) scribe_.mark_whole(key);
+  } catch (const DiskError& error) {
+    if (!std::exchange(has_told_of_marks_, true))
+      host_.say(fmt::format("the checkpoint of step {} is whole, but not marked so: {}", step,
+                            error.what()));
+  }
+  damaged_.erase(key);
+  if (key < last_) {
+    last_but_one_ = std::max(last_but_one_, key);
+    return;
+  }
+  if (last_ < key) last_but_one_ = std::exchange(last_, key);
+  status_.step_on_disk = step;
 }
 
 bool Drain::attach() {
@@ -99,6 +169,7 @@ bool Drain::attach() {
     guarded("checkpoints cannot go to disk for now",
             [&] { node_ == 0 ? take() : static_cast<void>(tenancy_.find()); });
   }
+  if (tenancy_.is_held() && !std::exchange(status_.has_claim, true)) host_.show(status_);
   return tenancy_.is_held() && !is_refused_;
 }
 
@@ -110,8 +181,9 @@ bool Drain::advance() {
     const Orders orders = host_.orders();
     look();
     if (orders.is_closing || is_refused_) return false;
+    if (status_.sealed != 0) is_unshared_ = false;  // Every node has written a part of it.
     awaited_.erase(awaited_.begin(), awaited_.lower_bound(orders.target));
-    tidy(std::max(orders.target, status_.sealed));
+    tidy(orders.target);
     if (orders.target > status_.done) {
       write(orders, orders.target, node_);
     } else if (orders.confirmed > status_.done && awaited_.empty()) {
@@ -127,13 +199,18 @@ void Drain::write(const Orders& orders, std::uint64_t sequence, int part) {
   if (const auto found = orders.held.find(sequence); found != orders.held.end()) {
     const Snapshot& snapshot = *found->second;
     bool is_dropped = false;
-    guarded(fmt::format("the checkpoint of step {} does not reach the disk", snapshot.step), [&] {
-      with_room(sequence, [&] {
-        is_dropped =
-            !scribe_.write_part(snapshot, part, [&] { return host_.orders().wants(sequence); });
-      });
-      if (!is_dropped) awaited_[sequence] = snapshot.step;
-    });
+    guarded(
+        fmt::format("the checkpoint of step {} does not reach the disk", snapshot.step),
+        [&] {
+          with_room(sequence, [&] {
+            is_dropped =
+                !scribe_.write_part(snapshot, part, [&] { return host_.orders().wants(sequence); });
+          });
+          if (!is_dropped) awaited_[sequence] = snapshot.step;
+          excused_ = 0;
+          has_waited_in_vain_ = false;
+        },
+        sequence);
     if (is_dropped) return;
     look();
   }
@@ -149,54 +226,91 @@ void Drain::with_room(std::uint64_t sequence, const std::function<void()>& work)
   }
   if (node_ == 0) {
     look();
-    tidied_ = {};
-    tidy(std::max(host_.orders().target, status_.sealed));
-  } else {
-    for (Duration waited{}; waited < kLongestRemoval && host_.orders().wants(sequence) &&
-                            scribe_.has_surplus(sequence);
-         waited += kLookPeriod)
-      tenancy_.folder().storage().sleep(kLookPeriod);
+    tidy_again();
+  } else if (!has_waited_in_vain_) {
+    Duration waited{};
+    for (; waited < kLongestRemoval && host_.orders().wants(sequence) &&
+           scribe_.has_surplus(sequence);
+         waited += look_period())
+      tenancy_.folder().storage().sleep(look_period());
+    has_waited_in_vain_ = waited >= kLongestRemoval;
   }
   work();
 }
 
+void Drain::seal(std::uint64_t sequence, std::optional<std::uint64_t> step) {
+  if (!scribe_.seal(sequence)) return;
+  const Key key = tenancy_.key_of(sequence);
+  if (!step) step = tenancy_.folder().record_of(key).step;
+  count(key, *step);
+  awaited_.erase(awaited_.begin(), awaited_.upper_bound(sequence));
+  if (sequence <= status_.sealed) return;
+  status_.sealed = sequence;
+  host_.show(status_);
+  if (!std::exchange(told_, {}).empty())
+    host_.say(fmt::format("the disk works again, and has the checkpoint of step {}", *step));
+}
+
 void Drain::look() {
   for (const auto& each : std::map(awaited_)) {
-    const auto [sequence, step] = each;
-    bool is_sealed = false;
-    // A sync that has failed proves nothing by succeeding later.
-    if (!guarded(fmt::format("the checkpoint of step {} does not reach the disk", step),
-                 [&] { is_sealed = scribe_.seal(each.first); })) {
-      awaited_.erase(sequence);
+    if (!guarded(
+            fmt::format("the checkpoint of step {} does not reach the disk", each.second),
+            [&] { seal(each.first, each.second); }, each.first)) {
+      awaited_.erase(each.first);
     }
-    if (!is_sealed) continue;
-    awaited_.erase(awaited_.begin(), awaited_.upper_bound(sequence));
-    if (sequence <= status_.sealed) continue;
-    status_.sealed = sequence;
-    if (last_ < tenancy_.key_of(sequence))
-      last_but_one_ = std::exchange(last_, tenancy_.key_of(sequence));
-    status_.step_on_disk = step;
-    host_.show(status_);
-    if (!std::exchange(told_, {}).empty())
-      host_.say(fmt::format("the disk works again, and has the checkpoint of step {}", step));
+  }
+}
+
+void Drain::recount() {
+  const Folder& folder = tenancy_.folder();
+  const std::string failure = "an earlier checkpoint may not be on disk";
+  std::vector<Key> keys;
+  if (!guarded(failure, [&] { keys = folder.checkpoints(); })) return;
+  if (restored_ && guarded(failure, [&] { tenancy_.check(); })) count_restored();
+  for (const Key& key : keys) {
+    if (key != tenancy_.key_of(key.sequence) || key.sequence >= oldest_wanted_ ||
+        key <= last_but_one_ || key == last_)
+      continue;
+    // After a failed sync, another proves something only if the folder has changed since.
+    for (const Path& each : {folder.path_of(key), folder.path()}) scribe_.refresh(each);
+    if (!guarded(failure, [&] { seal(key.sequence, std::nullopt); })) damaged_.insert(key);
   }
 }
 
 void Drain::tidy(std::uint64_t sequence) {
-  const bool needs_room = sequence > status_.sealed && last_ != Key{} &&
-                          damaged_.size() > (last_but_one_ == Key{} ? 1U : 0U);
-  const std::tuple limits(last_but_one_, sequence, needs_room);
-  if (node_ != 0 || std::exchange(tidied_, limits) == limits) return;
+  oldest_wanted_ = std::max({oldest_wanted_, sequence, status_.sealed});
+  const auto needs_room = [&] {
+    return oldest_wanted_ > status_.sealed && last_ != Key{} &&
+           damaged_.size() > (last_but_one_ == Key{} ? 1U : 0U);
+  };
+  const auto limits = [&] { return std::tuple(last_but_one_, oldest_wanted_, needs_room()); };
+  if (node_ != 0 || tidied_ == limits()) return;
+  recount();
+  tidied_ = limits();
   try {
-    scribe_.remove_before(last_but_one_, tenancy_.key_of(sequence),
-                          needs_room ? damaged_ : std::set<Key>());
+    tell_of(scribe_.remove_before(last_but_one_, tenancy_.key_of(oldest_wanted_),
+                                  needs_room() ? damaged_ : std::set<Key>()));
   } catch (const DiskError& error) {
-    // Another node may still have a file open there. The next try gets it.
-    if (error.number == ENOTEMPTY || error.number == EBUSY) return;
-    if (!std::exchange(has_told_of_leftovers_, true))
-      host_.say(fmt::format("an old checkpoint stays on disk: {}", error.what()));
+    tell_of({{tenancy_.folder().path(), error}});
   } catch (const Refusal&) {
     guarded("", [] { throw; });
+  }
+}
+
+void Drain::tidy_again() {
+  tidied_ = {};
+  tidy(host_.orders().target);
+}
+
+void Drain::tell_of(const Scribe::Leftovers& leftovers) {
+  std::erase_if(busy_since_, [&](const auto& each) { return !leftovers.contains(each.first); });
+  for (const auto& [path, error] : leftovers) {
+    // Another node may have a file open there, until it has written its next part.
+    if ((error.number == ENOTEMPTY || error.number == EBUSY) &&
+        busy_since_.emplace(path, status_.sealed).first->second == status_.sealed)
+      continue;
+    if (told_of_leftovers_.insert(error.number).second)
+      host_.say(fmt::format("an old checkpoint stays on disk: {}", error.what()));
   }
 }
 
@@ -207,28 +321,78 @@ bool Drain::flush(std::uint64_t sequence) {
 }
 
 bool Drain::is_on_disk(std::uint64_t sequence) {
+  if (awaited_.contains(sequence))
+    scribe_.refresh(tenancy_.folder().path_of(tenancy_.key_of(sequence)));
   look();
+  if (const auto found = awaited_.find(sequence);
+      found != awaited_.end() && told_.insert(ENOENT).second) {
+    host_.say(
+        fmt::format("the checkpoint of step {} does not reach the disk: node 0 does not see "
+                    "what the others have written to {}",
+                    found->second, tenancy_.folder().root().string()));
+  }
   return status_.sealed >= sequence;
 }
 
-void Drain::await_others(std::uint64_t sequence) {
-  for (std::optional<std::uint64_t> before; !is_on_disk(sequence) && !awaited_.empty();) {
-    std::uint64_t now = 0;
-    guarded("cannot follow the other nodes", [&] {
-      for (const auto& [each, step] : awaited_) now += scribe_.fingerprint(each);
-    });
-    if (std::exchange(before, now) == now) return;
-    for (Duration waited{}; waited < kQuiet && !is_on_disk(sequence); waited += kLookPeriod)
-      tenancy_.folder().storage().sleep(kLookPeriod);
+bool Drain::skips(std::uint64_t sequence) {
+  bool is_overtaken = false;
+  if (status_.sealed < sequence && host_.orders().held.contains(sequence + 1))
+    guarded(
+        kCannotFollow, [&] { is_overtaken = scribe_.is_overtaken(sequence); }, sequence);
+  if (!is_overtaken) return false;
+  awaited_.erase(sequence);
+  tidy(sequence + 1);
+  return true;
+}
+
+void Drain::await_others(const Snapshot& snapshot, Duration longest_sync) {
+  const std::uint64_t sequence = snapshot.sequence;
+  std::optional<std::pair<bool, std::uint64_t>> before;
+  Duration unchanged{};
+  for (Duration waited = kQuiet;; waited += look_period()) {
+    look();
+    if (!awaited_.contains(sequence) || skips(sequence)) return;
+    if (waited >= kQuiet) {
+      bool goes_on = false;
+      const auto follow = [&] {
+        // A late node may have filled the disk with a part that nobody wants any more.
+        const bool has_surplus = node_ == 0 && scribe_.has_surplus(sequence);
+        if (has_surplus) tidy_again();
+        const std::pair now(has_surplus, scribe_.fingerprint(sequence, snapshot));
+        unchanged = std::exchange(before, now) == now ? unchanged + waited : Duration();
+        goes_on =
+            unchanged < kQuiet || (unchanged < longest_sync && scribe_.has_open_draft(sequence));
+      };
+      guarded(kCannotFollow, follow, sequence);
+      if (!goes_on) return look();
+      waited = {};
+    }
+    tenancy_.folder().storage().sleep(look_period());
   }
+}
+
+void Drain::finish(const Orders& orders, std::uint64_t sequence) {
+  const Snapshot& snapshot = *orders.held.at(sequence);
+  if (skips(sequence)) return;
+  flush(sequence);
+  await_others(snapshot);
+  for (const auto& part : snapshot.parts) {
+    bool is_there = true;
+    if (!awaited_.contains(sequence)) break;
+    guarded(
+        kCannotFollow, [&] { is_there = scribe_.has_part(sequence, part.first); }, sequence);
+    if (!is_there) write(orders, sequence, part.first);
+  }
+  // Neither the next job nor the next checkpoint may begin while another node is still writing.
+  if (node_ == 0 || orders.held.contains(sequence + 1)) await_others(snapshot, kLongestSync);
 }
 
 void Drain::close() {
   const Orders orders = host_.orders();
-  // Another node may have seen one confirmed that this node only holds. The newest comes first.
+  // Another node may have seen one confirmed that this node only holds.
   std::vector<std::uint64_t> wanted;
   for (const auto& [sequence, snapshot] : orders.held) {
-    if (orders.wants(sequence)) wanted.insert(wanted.begin(), sequence);
+    if (orders.wants(sequence)) wanted.push_back(sequence);
   }
   if (wanted.empty()) return;
   for (Duration waited{}; !attach(); waited += kLookPeriod) {
@@ -236,21 +400,13 @@ void Drain::close() {
     tenancy_.folder().storage().sleep(kLookPeriod);
   }
   look();
-  tidy(wanted.back());  // The parts of an abandoned target may take the room that is needed.
-  for (const std::uint64_t sequence : wanted) flush(sequence);
-  await_others(wanted.front());
+  // One at a time, since the disk may have room for only one.
   for (const std::uint64_t sequence : wanted) {
-    for (const auto& part : orders.held.at(sequence)->parts) {
-      bool is_there = true;
-      if (!awaited_.contains(sequence)) break;
-      guarded("cannot follow the other nodes",
-              [&] { is_there = scribe_.has_part(sequence, part.first); });
-      if (!is_there) write(orders, sequence, part.first);
-    }
+    // The parts of an abandoned target may take that room.
+    tidy(status_.sealed + 1 == sequence ? sequence : wanted.front());
+    finish(orders, sequence);
   }
-  // The next job must not claim the folder while another node still stands in for a lost one.
-  if (node_ == 0) await_others(wanted.front());
-  tidy(std::max(wanted.back(), status_.sealed));
+  tidy(wanted.front());
 }
 
 void Drain::release(bool is_finished) {
@@ -264,6 +420,10 @@ void Drain::release(bool is_finished) {
       });
   if (!is_released || is_finished || host_.orders().held.empty()) return;
   const std::string where = tenancy_.folder().root();
+  if (is_unshared_) {
+    return host_.say(fmt::format(
+        "not all nodes share {}, so the next run may not find the last checkpoint", where));
+  }
   host_.say(status_.step_on_disk ? fmt::format("the checkpoint of step {} is on disk in {}",
                                                *status_.step_on_disk, where)
                                  : fmt::format("no checkpoint is on disk in {}", where));

@@ -34,6 +34,7 @@ class Drain {
  public:
   struct Status {
     std::uint64_t done = 0;  ///< The newest whose part this node has written, or failed to.
+    bool has_claim = false;  ///< It has made or seen the job's claim.
     // Only node 0's count.
     std::uint64_t sealed = 0;  ///< The newest of this Job's that is on disk.
     std::optional<std::uint64_t> step_on_disk;
@@ -55,12 +56,18 @@ class Drain {
   /// On node 0, before anything is written. Throws Refusal or DiskError. If the disk is only full
   /// or failing, it says so instead, and advance() tries again.
   void open(Tenancy::Right right, const Tenancy::Patience& patience);
+  /// On the other nodes, once node 0 has its claim. Whether this one sees it, or nothing if the
+  /// disk is failing. Throws DiskError if it may not write there.
+  std::optional<bool> join();
+  /// On node 0. Another node has not seen the claim.
+  void note_unshared() { is_unshared_ = true; }
   /// A restore has passed over this one. It stays until its room is needed.
-  void note_damaged(const Key& key) { damaged_.insert(key); }
+  void note_damaged(const Key& key);
   void note_restored(const Key& key, std::uint64_t step);
 
   /// Call it when the orders change. While it returns true, call it again after a pause.
   bool advance();
+  Duration look_period() const { return scribe_.look_period(); }
   /// Writes the node's part now, even if that has failed before.
   bool flush(std::uint64_t sequence);
   /// After flush() on all nodes.
@@ -71,18 +78,37 @@ class Drain {
   void release(bool is_finished);
 
  private:
-  /// Runs `work`, and says what it throws. Returns whether it threw nothing.
-  bool guarded(const std::string& failure, const std::function<void()>& work);
+  /// Runs `work`, and says what it throws. Returns whether it threw nothing. `sequence` is the
+  /// checkpoint that it is about, if any.
+  bool guarded(const std::string& failure, const std::function<void()>& work,
+               std::uint64_t sequence = UINT64_MAX);
+  /// Node 0 removes a checkpoint that a newer one has overtaken, whoever is still writing it.
+  bool may_be_removed(std::uint64_t sequence);
   bool attach();
   void take();
+  /// The newest before `limit` that is not known to be damaged.
+  std::optional<std::pair<Key, Record>> find_sound(const Key& limit);
   void write(const Orders& orders, std::uint64_t sequence, int part);
   /// Runs `work` a second time if the disk is full, once node 0 has removed what it can.
   void with_room(std::uint64_t sequence, const std::function<void()>& work);
   void look();
+  /// Counts it, if all its parts are there.
+  void seal(std::uint64_t sequence, std::optional<std::uint64_t> step);
+  void count(const Key& key, std::uint64_t step);
+  void count_restored();
+  /// Counts those that became whole unseen, or whose last sync failed. They would keep their room.
+  void recount();
   /// Removes what is no longer needed. No unsealed one before `sequence` can still become whole.
   void tidy(std::uint64_t sequence);
-  /// Returns once `sequence` is on disk, or no node seems to be writing.
-  void await_others(std::uint64_t sequence);
+  void tidy_again();
+  void tell_of(const Scribe::Leftovers& leftovers);
+  /// Gives that one up if the next turns out to be confirmed.
+  bool skips(std::uint64_t sequence);
+  /// Writes this node's part, and those of its second copies that no other node does.
+  void finish(const Orders& orders, std::uint64_t sequence);
+  /// Returns once that one is on disk, or its fingerprint has stopped changing. With a draft among
+  /// its files, that must last for `longest_sync` too.
+  void await_others(const Snapshot& snapshot, Duration longest_sync = {});
 
   Host& host_;
   Tenancy& tenancy_;
@@ -90,16 +116,23 @@ class Drain {
   int node_;
   std::optional<std::pair<Tenancy::Right, Tenancy::Patience>> opening_;
   bool is_refused_ = false;
+  bool has_waited_in_vain_ = false;  ///< For room, since the last part was written.
+  bool is_unshared_ = false;
   Status status_;
   /// The steps, by sequence, of those whose part is written here, but that are not yet on disk.
   std::map<std::uint64_t, std::uint64_t> awaited_;
-  std::tuple<Key, std::uint64_t, bool> tidied_;  ///< The limits of the last removal.
-  std::set<Key> damaged_;
+  std::uint64_t oldest_wanted_ = 0;                        ///< The highest that tidy() was given.
+  std::tuple<Key, std::uint64_t, bool> tidied_;            ///< The limits of the last removal.
+  std::set<Key> damaged_;                                  ///< Or not known to be synced.
+  std::optional<std::pair<Key, std::uint64_t>> restored_;  ///< With its step, until it counts.
   /// The two newest on disk. The second stays in case the first is found damaged.
   Key last_;
   Key last_but_one_;
-  std::set<int> told_;  ///< The errors that have been printed since the last success.
-  bool has_told_of_leftovers_ = false;
+  std::set<int> told_;         ///< The errors that have been printed since the last success.
+  std::uint64_t excused_ = 0;  ///< The one that may_be_removed(), since the last part was written.
+  std::set<int> told_of_leftovers_;
+  std::map<Path, std::uint64_t> busy_since_;  ///< Status::sealed when a leftover was first in use.
+  bool has_told_of_marks_ = false;
 };
 
 }  // namespace landfall::disk

@@ -66,7 +66,7 @@ auto PosixStorage::run_read(const char* action, const Path& path, Call call) {
     try {
       return run(action, path, call);
     } catch (const DiskError& error) {
-      if (error.number != EIO || tries == kReadTries) throw;
+      if ((error.number != EIO && error.number != ESTALE) || tries == kReadTries) throw;
     }
   }
 }
@@ -185,13 +185,11 @@ void PosixStorage::rename(const Path& from, const Path& to) {
   run("rename", from, [&] { return ::rename(from.c_str(), to.c_str()); });
 }
 
-void PosixStorage::remove(const Path& path) {
-  // One call for each file, so that removing many does not look like a stall.
-  const auto try_once = [&] { return ::remove(path.c_str()) == 0 || errno == ENOENT ? 0 : -1; };
-  if (run("remove", path, [&] { return try_once() == 0 ? 0 : errno == ENOTEMPTY ? 1 : -1; }) == 0)
-    return;
-  for (const std::string& name : list(path)) remove(path / name);
-  run("remove", path, try_once);
+bool PosixStorage::remove_entry(const Path& path) {
+  return 1 == run("remove", path, [&] {
+           if (::remove(path.c_str()) == 0 || errno == ENOENT) return 1;
+           return errno == ENOTEMPTY || errno == EEXIST ? 0 : -1;
+         });
 }
 
 void PosixStorage::lock(const Path& file) {

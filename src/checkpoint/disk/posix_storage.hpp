@@ -22,7 +22,7 @@ class PosixStorage final : public Storage {
   void make_folder(const Path& folder) override;
   void sync_folder(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;
-  void remove(const Path& path) override;
+  bool remove_entry(const Path& path) override;
   void lock(const Path& file) override;
   bool is_locked(const Path& file) override;
   void sleep(Duration time) override;
@@ -38,7 +38,7 @@ class PosixStorage final : public Storage {
   /// Returns what `call` does, or throws "cannot `action` `path`" if that is negative.
   template <class Call>
   auto run(const char* action, const Path& path, Call call);
-  /// The same for a call that changes nothing, which is tried again after EIO.
+  /// The same for a call that changes nothing, which is tried again after EIO or ESTALE.
   template <class Call>
   auto run_read(const char* action, const Path& path, Call call);
   Fd open_as(const Path& path, int flags);

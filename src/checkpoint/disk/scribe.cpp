@@ -1,6 +1,7 @@
 #include "checkpoint/disk/scribe.hpp"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 
@@ -9,12 +10,57 @@
 namespace landfall::disk {
 namespace {
 
+using namespace std::chrono_literals;
+
 /// Stays in a core's cache from the copy to the checksum.
 constexpr std::uint64_t kSlice = 256 << 10;
+// These were chosen against one file server with a round trip of 2 ms.
+/// A node's draft of the record should show before many others have had their turn.
+constexpr Duration kBetweenTurns = 10ms;
+/// What a node that writes the record is allowed for each part, before the next tries too.
+constexpr Duration kReadOfAPart = 20ms;
+/// Between two listings of a checkpoint, by all waiting nodes together.
+constexpr Duration kBetweenListings = 5ms;
+
+constexpr const char* kPassedOverFile = "passed-over";
 
 std::string name_part(int part) { return fmt::format("part-{}", part); }
 
-bool is_scratch(const std::string& name) { return name.starts_with(kScratchPrefix); }
+/// Begins the name of each draft of that file. The writing node's number follows.
+std::string drafts_of(const std::string& file) {
+  return fmt::format("{}{}-by-", kScratchPrefix, file);
+}
+
+/// As in bash with `extglob`. `#` is a digit, and `%` a hexadecimal one.
+bool matches(const std::string& name, std::string_view form) {
+  std::string pattern;
+  for (const char each : form)
+    pattern += each == '#' ? "[0-9]" : each == '%' ? "[0-9a-f]" : std::string(1, each);
+  return ::fnmatch(pattern.c_str(), name.c_str(), FNM_EXTMATCH) == 0;
+}
+
+// Users keep files of their own in these folders, so only the exact names count as Landfall's.
+
+bool is_draft(const std::string& name) { return matches(name, "tmp-@(part-+(#)|record)-by-+(#)"); }
+bool is_probe(const std::string& name) { return matches(name, "tmp-%%%%%%%%%%%%%%%%-by-+(#)"); }
+
+bool is_discarded_checkpoint(const std::string& name) {
+  return matches(name, "tmp-checkpoint-#####+(#)-#####+(#)-%%%%%%%%%%%%%%%%");
+}
+
+bool is_discarded(const std::string& name) {
+  return is_discarded_checkpoint(name) || matches(name, "tmp-claim-#####+(#)") || is_probe(name);
+}
+
+bool belongs_to_checkpoint(const std::string& name) {
+  return matches(name, "part-+(#)") || name == kRecordFile || name == kWasWholeFile ||
+         name == kPassedOverFile || is_draft(name) || is_probe(name);
+}
+
+bool has_draft_of(const std::string& file, const std::vector<std::string>& names) {
+  const auto first = std::ranges::lower_bound(names, drafts_of(file));
+  return first != names.end() && first->starts_with(drafts_of(file));
+}
 
 /// The same on whichever node writes the part, since two may.
 Record describe_part(const Claim& claim, const Snapshot& snapshot, int part) {
@@ -32,8 +78,7 @@ Record describe_part(const Claim& claim, const Snapshot& snapshot, int part) {
 }  // namespace
 
 bool Scribe::write_file(const Path& file, const std::function<bool(Storage::Output&)>& fill) {
-  const Path draft = file.parent_path() /
-                     fmt::format("{}{}-by-{}", kScratchPrefix, file.filename().string(), node_);
+  const Path draft = file.parent_path() / (drafts_of(file.filename()) + std::to_string(node_));
   const auto write_draft = [&] {
     const auto output = storage_.create(draft);
     if (!fill(*output)) return false;
@@ -84,9 +129,24 @@ bool Scribe::write_part(const Snapshot& snapshot, int part,
   });
 }
 
+bool Scribe::exists(const Path& file, const std::vector<std::string>& names) const {
+  return std::ranges::binary_search(names, file.filename().string()) ||
+         unless_damaged([&] { return storage_.open(file); });
+}
+
 bool Scribe::has_part(std::uint64_t sequence, int part) const {
-  return std::ranges::binary_search(storage_.list(folder_.path_of(tenancy_.key_of(sequence))),
-                                    name_part(part));
+  return exists(folder_.path_of(tenancy_.key_of(sequence)) / name_part(part));
+}
+
+void Scribe::probe(const Path& folder) {
+  const Path file =
+      folder / (drafts_of(fmt::format("{:016x}", tenancy_.claim().id)) + std::to_string(node_));
+  storage_.create(file);
+  storage_.remove(file);
+}
+
+void Scribe::refresh(const Path& folder) try { probe(folder); } catch (const DiskError&) {
+  // Removals must work on a full disk too. The next write tells of any other error.
 }
 
 Record Scribe::gather_record(const Key& key) const {
@@ -102,72 +162,164 @@ Record Scribe::gather_record(const Key& key) const {
   return whole;
 }
 
+void Scribe::write_record(const Key& key) {
+  const Path home = folder_.path_of(key);
+  storage_.sync_folder(home);  // The parts' names must not be lost where the record is kept.
+  try {
+    write_file(home / kRecordFile, [&](Storage::Output& output) {
+      output.append(encode(gather_record(key)));
+      return true;
+    });
+  } catch (const DiskError& error) {
+    // Another node may have written it, and then filled the disk with its next part.
+    if (!error.is_lack_of_room() || !folder_.is_sealed(key)) throw;
+  }
+}
+
+Duration Scribe::turn_for_record(const std::vector<std::string>& names) const {
+  if (node_ == 0) return {};
+  const auto drafts = std::ranges::count_if(
+      names, [](const std::string& name) { return name.starts_with(drafts_of(kRecordFile)); });
+  return node_ * kBetweenTurns + drafts * nodes_ * kReadOfAPart;
+}
+
+Duration Scribe::look_period() const {
+  return std::max(kLookPeriod, node_ == 0 ? Duration() : nodes_ * kBetweenListings);
+}
+
 bool Scribe::seal(std::uint64_t sequence) {
   const Key key = tenancy_.key_of(sequence);
   const Path home = folder_.path_of(key);
-  const std::vector<std::string> names = storage_.list(home);
-  if (std::ranges::count(names, kRecordFile) == 0) {
+  for (Duration waited{};;) {
+    const std::vector<std::string> names = storage_.list(home);
+    if (std::ranges::count(names, kRecordFile) > 0) break;
     for (int part = 0; part < nodes_; ++part) {
-      if (!std::ranges::binary_search(names, name_part(part))) return false;
+      if (!exists(home / name_part(part), names)) return false;
     }
-    storage_.sync_folder(home);  // The parts' names must not be lost where the record is kept.
-    try {
-      write_file(home / kRecordFile, [&](Storage::Output& output) {
-        output.append(encode(gather_record(key)));
-        return true;
-      });
-    } catch (const DiskError& error) {
-      // Another node may have written it, and then filled the disk with its next part.
-      if (!error.is_lack_of_room() || !folder_.is_sealed(key)) throw;
+    const Duration pause = std::min(turn_for_record(names) - waited, look_period());
+    if (pause <= Duration()) {
+      write_record(key);
+      break;
     }
+    storage_.sleep(pause);
+    waited += pause;
   }
   // Whoever wrote the record may not have come this far.
   for (const Path& each : {home, folder_.path()}) storage_.sync_folder(each);
   // A job that claims the folder after this look is sure to find the record.
   tenancy_.check();
-  if (node_ != 0) return true;
-  try {
-    for (const Path& each : {folder_.path(), home}) storage_.create(each / kWasWholeFile);
-  } catch (const DiskError&) {
-    // The checkpoint is on disk without these.
-  }
   return true;
+}
+
+void Scribe::mark_whole(const Key& key) {
+  const Path home = folder_.path_of(key);
+  for (const Path& each : {folder_.path(), home}) {
+    if (!exists(each / kWasWholeFile)) storage_.create(each / kWasWholeFile);
+  }
+  storage_.remove(home / kPassedOverFile);
+}
+
+void Scribe::mark_passed_over(const Key& key) {
+  storage_.create(folder_.path_of(key) / kPassedOverFile);
+}
+
+bool Scribe::is_passed_over(const Key& key) const {
+  return exists(folder_.path_of(key) / kPassedOverFile);
+}
+
+bool Scribe::is_overtaken(std::uint64_t sequence) const {
+  const Path home = folder_.path_of(tenancy_.key_of(sequence));
+  // In this order, since a node that writes both begins with the older.
+  const auto later = storage_.list(folder_.path_of(tenancy_.key_of(sequence + 1)));
+  if (later.empty()) return false;
+  const auto names = storage_.list(home);
+  for (int part = 0; part < nodes_; ++part) {
+    const std::string file = name_part(part);
+    if ((std::ranges::binary_search(later, file) || has_draft_of(file, later)) &&
+        !exists(home / file, names))
+      return true;
+  }
+  return false;
+}
+
+bool Scribe::has_open_draft(std::uint64_t sequence) const {
+  const auto names = storage_.list(folder_.path_of(tenancy_.key_of(sequence)));
+  for (int part = 0; part < nodes_; ++part) {
+    if (!std::ranges::binary_search(names, name_part(part)) && has_draft_of(name_part(part), names))
+      return true;
+  }
+  return false;
 }
 
 bool Scribe::has_surplus(std::uint64_t sequence) const {
   const auto is_older = [&](const Key& key) { return key < tenancy_.key_of(sequence); };
   return std::ranges::count_if(folder_.checkpoints(), is_older) > 2 ||
-         std::ranges::any_of(storage_.list(folder_.path()), is_scratch);
+         std::ranges::any_of(storage_.list(folder_.path()), is_discarded_checkpoint);
 }
 
-std::uint64_t Scribe::fingerprint(std::uint64_t sequence) const {
+std::uint64_t Scribe::fingerprint(std::uint64_t sequence, const Snapshot& held) const {
   const Path home = folder_.path_of(tenancy_.key_of(sequence));
   std::uint64_t hash = 0;
   for (const std::string& name : storage_.list(home)) {
     hash = hash_text(name, hash);
-    if (!is_scratch(name)) continue;
+    const auto is_its_draft = [&](const auto& part) {
+      return name.starts_with(drafts_of(name_part(part.first)));
+    };
+    if (!is_draft(name) || (node_ != 0 && std::ranges::none_of(held.parts, is_its_draft))) continue;
     hash += unless_damaged([&] { return storage_.open(home / name)->size(); }).value_or(0);
   }
   return hash;
 }
 
-void Scribe::remove_before(const Key& sealed, const Key& unsealed, const std::set<Key>& damaged) {
+void Scribe::sweep(Leftovers& leftovers) {
+  std::vector<std::string> names = storage_.list(folder_.path());
+  std::erase_if(names, std::not_fn(is_discarded));
+  if (!names.empty()) storage_.sync_folder(folder_.path());
+  for (const std::string& name : names) {
+    try {
+      storage_.remove(folder_.path() / name,
+                      is_discarded_checkpoint(name) ? belongs_to_checkpoint : nullptr);
+    } catch (const DiskError& error) {
+      leftovers.emplace(folder_.path() / name, error);
+    }
+  }
+}
+
+Scribe::Leftovers Scribe::remove_before(const Key& sealed, const Key& unsealed,
+                                        const std::set<Key>& damaged) {
+  Leftovers leftovers;
   std::vector<Path> unwanted;
+  refresh(folder_.path());
   for (const Key& key : folder_.checkpoints()) {
-    if (key < sealed || damaged.contains(key) || (key < unsealed && !folder_.is_sealed(key)))
-      unwanted.push_back(folder_.path_of(key));
+    const Path home = folder_.path_of(key);
+    const auto is_incomplete = [&] {
+      if (folder_.is_sealed(key)) return false;
+      refresh(home);
+      return !exists(home / kRecordFile);
+    };
+    try {
+      if (key < sealed || damaged.contains(key) || (key < unsealed && is_incomplete()))
+        unwanted.push_back(home);
+    } catch (const DiskError& error) {
+      leftovers.emplace(home, error);
+    }
   }
   for (const std::uint64_t number : folder_.claims()) {
     if (number < sealed.claim) unwanted.push_back(folder_.path_of_claim(number));
   }
+  // A late node makes a folder again that was just renamed, so the new name may be taken.
+  sweep(leftovers);
   tenancy_.check();  // After the listing, so that the names are not a later job's.
-  // One that is half removed must not look damaged.
-  for (const Path& path : unwanted)
-    storage_.rename(path, folder_.path() / (std::string(kScratchPrefix) += path.filename()));
-  std::vector<std::string> scratch = storage_.list(folder_.path());
-  std::erase_if(scratch, std::not_fn(is_scratch));
-  if (!scratch.empty()) storage_.sync_folder(folder_.path());
-  for (const std::string& name : scratch) storage_.remove(folder_.path() / name);
+  for (const Path& path : unwanted) {
+    try {
+      // One that is half removed must not look damaged.
+      storage_.rename(path, folder_.path() / (std::string(kScratchPrefix) += path.filename()));
+    } catch (const DiskError& error) {
+      if (error.number != ENOENT) leftovers.emplace(path, error);
+    }
+  }
+  if (!unwanted.empty()) sweep(leftovers);
+  return leftovers;
 }
 
 }  // namespace landfall::disk

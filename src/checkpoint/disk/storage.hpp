@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stdexcept>
@@ -20,6 +21,8 @@ struct DiskError : std::runtime_error {
 
   /// Whether the data is gone, so that it would not help to try again.
   bool is_damage() const { return number == EBADMSG || number == ENOENT; }
+  /// A shared file system answers ESTALE for what another machine has removed.
+  bool is_absence() const { return number == ENOENT || number == ESTALE; }
   bool is_lack_of_room() const { return number == ENOSPC || number == EDQUOT; }
 
   int number;  ///< An errno, or EBADMSG for wrong contents.
@@ -73,8 +76,23 @@ class Storage {
   virtual void sync_folder(const Path& folder) = 0;
   /// Within one folder. It replaces a file, but no folder that holds anything.
   virtual void rename(const Path& from, const Path& to) = 0;
-  /// With all that it holds. It need not exist.
-  virtual void remove(const Path& path) = 0;
+  /// A file, link or empty folder, which need not exist. False for a folder that holds anything.
+  virtual bool remove_entry(const Path& path) = 0;
+
+  /// With all that it holds, or what `is_own` accepts. One that must stay keeps no other.
+  void remove(const Path& path, const std::function<bool(const std::string&)>& is_own = {}) {
+    if (remove_entry(path)) return;  // First, so that no link is followed.
+    std::exception_ptr failure;
+    for (const std::string& name : list(path)) {
+      try {
+        if (!is_own || is_own(name)) remove(path / name, is_own);
+      } catch (const DiskError&) {
+        failure = std::current_exception();
+      }
+    }
+    if (failure) std::rethrow_exception(failure);
+    if (!remove_entry(path)) throw DiskError(ENOTEMPTY, path.string() + " holds other files");
+  }
 
   /// Holds a lock until this object ends, if the file system has locks.
   virtual void lock(const Path& file) = 0;

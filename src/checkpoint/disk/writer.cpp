@@ -111,7 +111,8 @@ class Writer {
         serve(*request);
       } else if (const Orders orders = desk_.orders(); !orders.is_closing) {
         if (std::exchange(confirmed, orders.confirmed) != orders.confirmed) pause.reset();
-        const Duration next = pause ? std::min(*pause * 5 / 4, kLongestPause) : kShortestPause;
+        Duration next = pause ? std::min(*pause * 5 / 4, kLongestPause) : kShortestPause;
+        if (node_ != 0) next = std::max(next, drain_.look_period());
         pause = drain_.advance() ? std::optional(next) : std::nullopt;
       } else {
         const Desk::Ending ending = desk_.ending();

@@ -6,7 +6,15 @@ target_link_libraries(disk_simulator PUBLIC landfall_disk CLI11::CLI11)
 add_executable(simulate-disk)
 target_link_libraries(simulate-disk PRIVATE disk_simulator)
 add_test(NAME restart.disk.simulator COMMAND simulate-disk --count $<IF:$<CONFIG:Sanitize>,10,200>)
-set_tests_properties(restart.disk.simulator PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+add_test(NAME restart.disk.tight_simulator
+         COMMAND simulate-disk --tight --count $<IF:$<CONFIG:Sanitize>,10,100>)
+set_tests_properties(restart.disk.simulator restart.disk.tight_simulator
+                     PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+
+add_executable(many_writers_test many_writers_test.cpp medium.cpp)
+target_link_libraries(many_writers_test PRIVATE landfall_disk GTest::gtest_main)
+add_test(NAME restart.disk.many_writers COMMAND many_writers_test)
+set_tests_properties(restart.disk.many_writers PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
 
 # As in ../sim. The product passes the same seeds.
 file(CONFIGURE OUTPUT bugs.hpp CONTENT "")

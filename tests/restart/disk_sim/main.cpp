@@ -17,9 +17,25 @@ namespace {
 using namespace std::chrono_literals;
 using disk::Drain;
 
+bool is_part(const std::string& name) { return name.find("part-") != std::string::npos; }
+
+int count_parts(const Inode& folder) {
+  int count = 0;
+  for (const auto& [name, inode] : folder.entries) count += is_part(name) ? 1 : count_parts(*inode);
+  return count;
+}
+
 struct World {
-  World(std::uint64_t seed, bool traces)
-      : random(seed), is_traced(traces), may_fail(seed % 2 == 1) {}
+  World(std::uint64_t seed, bool traces, bool is_tight)
+      : random(seed),
+        is_traced(traces),
+        may_fail(seed % 2 == 1 && !is_tight),
+        tight_nodes(is_tight ? static_cast<int>(1 + seed % kRanks) : 0) {}
+
+  void admit(const Path& file) const {
+    if (tight_nodes != 0 && is_part(file.filename()) && count_parts(*disk) >= 3 * tight_nodes)
+      throw disk::DiskError(ENOSPC, "the disk is full");
+  }
 
   Duration up_to(Duration most) { return Duration(random.next() % most.count()); }
   void trace(const std::string& line) const {
@@ -28,7 +44,8 @@ struct World {
 
   void before(Mount::Call call) {
     if (call != Mount::Call::read) judge.check(disk->after_power_loss(random));
-    if (random.chance(0.3)) scheduler.sleep(up_to(random.chance(0.02) ? 30s : 10ms));
+    if (random.chance(0.3))
+      scheduler.sleep(up_to(random.chance(0.02) && tight_nodes == 0 ? 30s : 10ms));
     if (!may_fail) return;
     if (random.chance(0.003)) full_until = scheduler.now() + up_to(10s);
     if (call == Mount::Call::grow && scheduler.now() < full_until)
@@ -40,6 +57,8 @@ struct World {
   Random random;
   bool is_traced;
   bool may_fail;
+  /// If not 0, all jobs have so many nodes, and a sound disk has room for just three checkpoints.
+  int tight_nodes;
   bool is_over = false;  ///< No further job begins.
   Duration full_until{};
   std::shared_ptr<Inode> disk = std::make_shared<Inode>(Inode{true});
@@ -56,7 +75,8 @@ struct Node final : Drain::Host {
         job(job_number),
         node(number),
         mount(of.disk, {[&of](Mount::Call call) { of.before(call); },
-                        [&of](Duration time) { of.scheduler.sleep(time); }}),
+                        [&of](Duration time) { of.scheduler.sleep(time); },
+                        [&of](const Path& file) { of.admit(file); }}),
         tenancy({mount, kRoot, "sea"},
                 {{"sea", kRanks, "", 0, "", "", ""}, 10 * job + attempt, job, attempt, "", ""}),
         drain(*this, tenancy, node, nodes) {}
@@ -107,7 +127,8 @@ class Job {
   /// With `earlier` it is the next attempt of that run, and begins once that is gone.
   Job(World& world, std::uint64_t number, End end, const Job* earlier = nullptr)
       : world_(world), number_(number), end_(end), earlier_(earlier) {
-    const int nodes = static_cast<int>(1 + world.random.next() % kRanks);
+    const int nodes = world.tight_nodes != 0 ? world.tight_nodes
+                                             : static_cast<int>(1 + world.random.next() % kRanks);
     for (int node = 0; node < nodes; ++node)
       nodes_.emplace_back(world, number, earlier != nullptr ? 2 : 1, node, nodes);
     processes_.push_back(&world.scheduler.start([this] { run(); }));
@@ -244,7 +265,9 @@ void direct(World& world, std::deque<Job>& jobs) {
     while (!holds()) world.scheduler.sleep(world.up_to(300ms));
   };
   for (std::uint64_t number = 1; number <= kJobs; ++number) {
-    const End end = number == kJobs ? End::finish : static_cast<End>(world.random.next() % 4);
+    End end = number == kJobs ? End::finish : static_cast<End>(world.random.next() % 4);
+    // Without node 0 nothing is removed, and two jobs at once need more room than one.
+    if (world.tight_nodes != 0 && (end == End::lost_node || end == End::pause)) end = End::sigterm;
     const Job& job = jobs.emplace_back(world, number, end);
     await([&] { return job.has_ended(); });
     world.trace(fmt::format("job {} ends in way {} with step {} confirmed", number,
@@ -276,15 +299,17 @@ int main(int argc, char** argv) try {
   std::uint64_t first = 0;
   std::uint64_t count = 1;
   bool traces = false;
+  bool is_tight = false;
   std::vector<std::string> sought{""};
   app.add_option("--seed", first, "The first schedule");
   app.add_option("--count", count, "How many to run");
   app.add_flag("--trace", traces, "Print what happens");
   app.add_option("--seek", sought, "Go on until a violation begins with one of these texts");
+  app.add_flag("--tight", is_tight, "Give a sound disk room for just three checkpoints");
   CLI11_PARSE(app, argc, argv);
   bool has_failed = false;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    World world(seed, traces);
+    World world(seed, traces, is_tight);
     std::deque<Job> jobs;
     world.scheduler.run([&] { direct(world, jobs); });
     if (world.judge.violation().empty()) continue;

@@ -83,6 +83,7 @@ std::shared_ptr<Inode> Mount::require(const Path& path) const {
 
 std::unique_ptr<Mount::Output> Mount::create(const Path& file) {
   hooks_.before(Call::grow);
+  hooks_.admit(file);
   const auto inode = std::make_shared<Inode>();
   require(file.parent_path())->change({{file.filename(), inode}});
   return std::make_unique<File>(hooks_, inode);
@@ -129,10 +130,12 @@ void Mount::rename(const Path& from, const Path& to) {
   require(from.parent_path())->change({{from.filename(), nullptr}, {to.filename(), moved}});
 }
 
-void Mount::remove(const Path& path) {
-  for (const std::string& name : list(path)) remove(path / name);
+bool Mount::remove_entry(const Path& path) {
   hooks_.before(Call::change);
-  if (find(path)) require(path.parent_path())->change({{path.filename(), nullptr}});
+  const auto inode = find(path);
+  if (inode && !inode->entries.empty()) return false;
+  if (inode) require(path.parent_path())->change({{path.filename(), nullptr}});
+  return true;
 }
 
 }  // namespace landfall::disk_sim

@@ -39,6 +39,8 @@ class Mount final : public disk::Storage {
     /// Before each call. It may let others run, and may throw.
     std::function<void(Call)> before = [](Call) {};
     std::function<void(Duration)> sleep = [](Duration) {};
+    /// Just before a file is made. It may throw.
+    std::function<void(const Path&)> admit = [](const Path&) {};
   };
 
   Mount(std::shared_ptr<Inode> root, Hooks hooks)
@@ -51,7 +53,7 @@ class Mount final : public disk::Storage {
   void make_folder(const Path& folder) override;
   void sync_folder(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;
-  void remove(const Path& path) override;
+  bool remove_entry(const Path& path) override;
   void lock(const Path& /*file*/) override {}
   bool is_locked(const Path& /*file*/) override { return false; }
   void sleep(Duration time) override { hooks_.sleep(time); }
