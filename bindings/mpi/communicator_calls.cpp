@@ -54,6 +54,11 @@ int start_duplicate(MPI_Comm parent, Arguments... arguments) {
   return status;
 }
 
+template <Name name, class... Arguments>
+int open_file(Arguments... arguments) {
+  return Teams::while_opening_file([&] { return call_mpi<name>(arguments...); });
+}
+
 template <Name name>
 int free(MPI_Comm* communicator) {
   Runtime* runtime = Runtime::current();
@@ -92,6 +97,7 @@ std::vector<Replacement> communicator_calls() {
               start_duplicate<"MPI_Comm_idup_with_info", MPI_Info, MPI_Comm*, MPI_Request*>),
           replace<"MPI_Comm_set_errhandler">(set_handler<"MPI_Comm_set_errhandler">),
           replace<"MPI_Errhandler_set">(set_handler<"MPI_Errhandler_set">),
+          LANDFALL_REPLACE(MPI_File_open, open_file),
           LANDFALL_REPLACE(MPI_Comm_free, free),
           LANDFALL_REPLACE(MPI_Comm_disconnect, free)};
 }

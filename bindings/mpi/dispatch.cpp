@@ -53,6 +53,7 @@ int dispatch(Function function, MPI_Comm communicator, MPI_Request* request,
   int inter = 0;
   // A bad handle has no error handler, and MPI has raised the error elsewhere.
   if (const int status = PMPI_Comm_test_inter(communicator, &inter)) return status;
+  if (runtime->teams.is_of_file_layer(communicator)) return leave_to_mpi();
 
   Sample sample{function.index};
   int status = status_of(kCalls.at(function.index).name.data(), communicator, [&] {

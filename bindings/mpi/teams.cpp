@@ -13,10 +13,12 @@
 
 namespace landfall::mpi {
 
+static thread_local bool is_opening_file = false;
+
 class Teams::Entry {
  public:
   /// Ordered by how much is left to MPI.
-  enum class Kind : std::uint8_t { of_world, of_session, without_team };
+  enum class Kind : std::uint8_t { of_world, of_session, without_team, of_file_layer };
 
   explicit Entry(std::uint64_t own_name, Kind own_kind = Kind::of_world)
       : name(own_name), kind(own_kind) {}
@@ -25,7 +27,8 @@ class Teams::Entry {
   std::shared_ptr<Entry> make_child() {
     // Team::subset adds each member to a name by hash_of(name, member), so this must differ.
     constexpr std::uint64_t kChild = ~std::uint64_t{0};
-    return std::make_shared<Entry>(hash_of(name, kChild, ++children_), kind);
+    return std::make_shared<Entry>(hash_of(name, kChild, ++children_),
+                                   is_opening_file ? Kind::of_file_layer : kind);
   }
 
   const std::uint64_t name;
@@ -193,6 +196,16 @@ void Teams::note_session() { has_session = true; }
 int Teams::while_duplicating(MPI_Comm parent, const std::function<int()>& duplicate) {
   const ScopeExit ends([outer = std::exchange(duplicating, parent)] { duplicating = outer; });
   return duplicate();
+}
+
+int Teams::while_opening_file(const std::function<int()>& open) {
+  const ScopeExit ends([outer = std::exchange(is_opening_file, true)] { is_opening_file = outer; });
+  return open();
+}
+
+bool Teams::is_of_file_layer(MPI_Comm communicator) const {
+  const Attribute* entry = find(communicator);
+  return is_opening_file || (entry != nullptr && (*entry)->kind == Kind::of_file_layer);
 }
 
 int Teams::while_freeing(MPI_Comm communicator, const std::function<int()>& free) {

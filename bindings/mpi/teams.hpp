@@ -112,6 +112,11 @@ class Teams {
   /// Runs MPI's `duplicate`, which names the copy even if it does not block.
   static int while_duplicating(MPI_Comm parent, const std::function<int()>& duplicate);
 
+  /// Runs MPI_File_open. What communicators it makes are the file layer's.
+  static int while_opening_file(const std::function<int()>& open);
+  /// The file layer ignores the errors of its own collectives, so none of them may be carried.
+  bool is_of_file_layer(MPI_Comm communicator) const;
+
   /// Runs MPI's `free`, whose callbacks may use the communicator while its attributes are going.
   int while_freeing(MPI_Comm communicator, const std::function<int()>& free);
 

@@ -213,7 +213,7 @@ TEST(Progress, AReceiveCompletesDuringManyShortCalls) {
   MPI_Comm_free(&pair);
 }
 
-// MPI's own file layer makes collective calls by their PMPI_ names, and those are carried too.
+// MPI's own file layer makes collective calls by their PMPI_ names, which the library defines too.
 TEST(Files, AreWrittenAndReadTogether) {
   const int rank = rank_in(MPI_COMM_WORLD);
   const std::string path = testing::TempDir() + "ranks";
@@ -229,6 +229,9 @@ TEST(Files, AreWrittenAndReadTogether) {
   MPI_Barrier(MPI_COMM_WORLD);
   std::vector<int> ranks(size_of(MPI_COMM_WORLD), -1);
   MPI_File_read_at_all(file, 0, ranks.data(), std::ssize(ranks), MPI_INT, MPI_STATUS_IGNORE);
+  std::vector<int> gathered(ranks.size());  // The program's own call is still carried.
+  MPI_Allgather(&rank, 1, MPI_INT, gathered.data(), 1, MPI_INT, MPI_COMM_WORLD);
+  EXPECT_EQ(gathered, ranks);
   MPI_File_close(&file);
   for (int i = 0; i < std::ssize(ranks); ++i) EXPECT_EQ(ranks[i], i);
 }

@@ -30,6 +30,13 @@ static void gather_for_ever(MPI_Comm communicator) {
   puts("got the error");
 }
 
+/* It stays open, and so does the file layer's copy of the world. */
+static void write_file(int rank) {
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_open(MPI_COMM_WORLD, "ranks", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+  MPI_File_write_at_all(file, (MPI_Offset)sizeof rank * rank, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
+}
+
 static void take(const char* step, int rank) {
   static MPI_Comm communicator = MPI_COMM_WORLD;
   if (!strcmp(step, "init")) MPI_Init(NULL, NULL);
@@ -37,6 +44,7 @@ static void take(const char* step, int rank) {
   if (!strcmp(step, "dup")) MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
   if (!strcmp(step, "handle")) MPI_Comm_set_errhandler(communicator, MPI_ERRORS_RETURN);
   if (!strcmp(step, "unhandle")) MPI_Comm_set_errhandler(communicator, MPI_ERRORS_ARE_FATAL);
+  if (!strcmp(step, "write")) write_file(rank);
   if (!strcmp(step, "gather")) gather_for_ever(communicator);
   if (!strcmp(step, "receive"))
     MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

@@ -142,6 +142,15 @@ class Handlers(MpiTest):
         self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
         self.assertIn("MPI_COMM_WORLD has failed: rank 1 on node 1 died", job.text)
 
+    def test_the_handler_that_an_open_file_has_inherited_does_not_count(self):
+        job = self.lose_a_rank("init handle write unhandle describe receive")
+        self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
+
+    def test_no_call_of_the_file_layer_can_fail_unseen(self):
+        job = self.launch("--nodes 2", *PRELOAD, "LANDFALL_MPI_REPORT=1", "OMPI_MCA_io=^ompio",
+                          RANK, "init", "write", "finalize")
+        self.assertIn("carried 0 of 0", self.succeeds(job))
+
     def test_a_program_with_its_own_handler_is_told_and_goes_on(self):
         job = self.lose_a_rank("init handle describe await gather exit")
         job.await_text("MPI_COMM_WORLD has failed: rank 1 on node 1 died")

@@ -27,7 +27,7 @@ extern "C" LANDFALL_API void* landfall_mpi_replacement(const char* name, void* m
   X(MPI_Testany, 5) X(MPI_Testsome, 5) X(MPI_Request_get_status, 3)                                \
   X(MPI_Request_get_status_all, 4) X(MPI_Request_get_status_any, 5)                                \
   X(MPI_Request_get_status_some, 5) X(MPI_Request_free, 1) X(MPI_Cancel, 1) X(MPI_Win_free, 1) \
-  X(MPI_Session_init, 3) X(MPI_Comm_set_errhandler, 2) X(MPI_Errhandler_set, 2)
+  X(MPI_Session_init, 3) X(MPI_Comm_set_errhandler, 2) X(MPI_Errhandler_set, 2) X(MPI_File_open, 5)
 
 /// Blocking, non-blocking and persistent, for both kinds of count. Open MPI 4 has MPIX_ names.
 #define LANDFALL_MPI_FORMS(X, Name, name, words, words_1, words_2)                                 \
