@@ -16,7 +16,8 @@ add_executable(checkpoint-workload workload/checkpoints.cpp)
 target_link_libraries(checkpoint-workload PRIVATE workload_base)
 
 add_test(NAME faults.checker COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/test_checker.py)
-set_tests_properties(faults.checker PROPERTIES TIMEOUT 60 LABELS faults)
+add_test(NAME faults.driver COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/test_driver.py)
+set_tests_properties(faults.checker faults.driver PROPERTIES TIMEOUT 60 LABELS faults)
 
 function(add_fault_test name)
   add_test(NAME faults.${name}

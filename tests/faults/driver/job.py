@@ -4,6 +4,8 @@ import os
 import secrets
 import signal
 import subprocess
+import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -57,6 +59,7 @@ class Job:
         self.launchers: list[subprocess.Popen[bytes]] = []
         self.starts: dict[int, Event] = {}
         self.engines: dict[int, int] = {}
+        self.is_finishing = False
         self.logs.mkdir(parents=True)
 
     def start(self) -> None:
@@ -133,7 +136,24 @@ class Job:
         return [self.engines[node], *ranks]
 
     def ask_to_finish(self) -> None:
+        self.is_finishing = True
         self.launchers[0].send_signal(signal.SIGUSR1)
+
+    def has_error(self) -> bool:
+        return any('"error"' in path.read_text() for path in self.logs.glob("*.events"))
+
+    def await_end(self, has_ended: Callable[[], bool], seconds: float) -> bool:
+        """A job that was asked to finish first makes the rest of its round of calls, which may take
+        any time. So while it has no error, each rank has `seconds` from its own last call."""
+        left = seconds
+        while not processes.wait_for(has_ended, left):
+            if not self.is_finishing or self.has_error():
+                return False
+            called = min(path.stat().st_mtime for path in self.logs.glob("*.calls"))
+            left = called + seconds - time.time()
+            if left <= 0:
+                return False
+        return True
 
     def ended(self) -> bool:
         return all(launcher.poll() is not None for launcher in self.launchers)

@@ -161,7 +161,7 @@ class Trial:
     def finish_in_order(self) -> Run:
         """Lets the job work on for a moment, and asks it to leave if it is still there."""
         time.sleep(0.5)
-        if not any('"error"' in path.read_text() for path in self.job.logs.glob("*.events")):
+        if not self.job.has_error():
             self.job.ask_to_finish()
         return self.finish()
 
@@ -169,7 +169,7 @@ class Trial:
         """Waits for the job's end, and judges it."""
         frozen = self.frozen_launchers()
         awake = [each for each in self.job.launchers if each.pid not in frozen]
-        ended = processes.wait_for(lambda: all(each.poll() is not None for each in awake), seconds)
+        ended = self.job.await_end(lambda: all(each.poll() is not None for each in awake), seconds)
         self.demand(ended, "P4", f"a launcher was still there after {seconds} s")
         if ended and not frozen:
             gone = processes.wait_for(lambda: not processes.descendants(os.getpid()), 5, 0.1)
