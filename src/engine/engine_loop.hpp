@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "base/clock.hpp"
+#include "base/core_wait.hpp"
 #include "base/home_core.hpp"
 #include "base/silence.hpp"
 #include "base/spinner.hpp"
@@ -34,6 +35,7 @@ class EngineLoop {
     bool is_idle = false;
     while (!logic.halted()) {
       const Time now = clock_now();
+      show_core_wait(now);
       if (lanes != nullptr) lanes->look(now);
       const bool worked = pass(logic, now);
       bool takes_turns = false;
@@ -80,6 +82,12 @@ class EngineLoop {
   static constexpr Duration kLongestSleep = HeldLanes::kLongestSleep;
   /// A lost wake-up would stall a step for so long.
   static constexpr Duration kIdleSleep = std::chrono::seconds(3);
+
+  void show_core_wait(Time now) {
+    if (now < next_showing_) return;
+    next_showing_ = now + kBeatPeriod;
+    status_.core_wait.store(core_wait_.total());
+  }
 
   template <class Logic>
   bool pass(Logic& logic, Time now) {
@@ -140,6 +148,8 @@ class EngineLoop {
   bool spins_;
   Spinner spinner_;
   int most_reads_;
+  CoreWait core_wait_;
+  Time next_showing_;
   Time drained_at_;  ///< When the last pass began that emptied the socket.
 };
 

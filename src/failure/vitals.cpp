@@ -1,18 +1,21 @@
 #include "failure/vitals.hpp"
 
+#include "failure/limits.hpp"
+
 namespace landfall {
 namespace {
 
-/// A thread may be kept off its core, and a few heartbeats in a row be lost, in any healthy job.
+/// A thread may be held up, and a few heartbeats in a row be lost, in any healthy job.
 constexpr Duration kShortestOutage = 5 * kBeatPeriod;
 /// Everything shows itself once a beat.
 constexpr Duration kShortestBreak = 2 * kBeatPeriod;
 
 }  // namespace
 
-void Vitals::Run::extend(Time time, Time back_by) {
-  if (time - until > kShortestOutage) since = back_by;
-  if (time - until > kShortestBreak) {
+void Vitals::Run::extend(Time time, Time back_by, Duration excused) {
+  const Duration gap = time - until - excused;
+  if (gap > kShortestOutage) since = back_by;
+  if (gap > kShortestBreak) {
     break_began = until;
     break_ended = time;
   }
@@ -31,25 +34,36 @@ Vitals::Vitals(const Node& node, Time now)
       ranks_(node.ranks.size(), {Pulse(now), {now, now}, {}, {}}),
       lanes_(node.job.lanes, {now, now}) {}
 
+/// What a thread has waited for a core since it last worked. A wait beyond the harmless is a pause.
+Duration Vitals::wait_since(Run& run, Duration core_wait) const {
+  const Duration wait = core_wait - std::exchange(run.core_wait, core_wait);
+  return wait > Limits(node_.job.silence).harmless ? Duration{} : std::max(wait, Duration{});
+}
+
 Duration Vitals::look(const JobClock& clock, Time now, bool counts_alone) {
   const Time looked_at = engine_.until;
-  engine_.extend(now, now);
+  own_wait_ = wait_since(engine_, node_.status.threads[kControl].core_wait.load());
+  engine_.extend(now, now, own_wait_);
   Time oldest = looked_at;
   Duration vouched{};
   bool counts = counts_alone;
   for (int local = 0; local < std::ssize(ranks_); ++local) {
     Rank& rank = ranks_[local];
     const Duration ran = rank.pulse.look(node_.ranks[local].queues->beat.load(), now);
-    rank.run.extend(rank.pulse.heard(), now);
-    if (ran != Duration{}) rank.ran_at = clock.date_of(rank.run.until);
+    if (ran != Duration{}) {
+      const Duration wait = wait_since(rank.run, node_.ranks[local].queues->core_wait.load());
+      rank.run.extend(rank.pulse.heard(), now, own_wait_ + wait);
+      rank.ran_at = clock.date_of(rank.run.until);
+    }
     vouched = std::max(vouched, ran);
     counts = counts || ran != Duration{} || is_fresh(rank.run.until);
     oldest = std::min(oldest, rank.run.until);
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
     const ThreadStatus& thread = node_.status.threads[lane];
-    const Time ran_at = std::max(thread.ran_at.load(), thread.held_at.load());
-    lanes_[lane].extend(std::clamp(ran_at, lanes_[lane].until, now), now);
+    const Time ran_at = std::min(std::max(thread.ran_at.load(), thread.held_at.load()), now);
+    if (Run& run = lanes_[lane]; ran_at > run.until)
+      run.extend(ran_at, ran_at, own_wait_ + wait_since(run, thread.core_wait.load()));
     oldest = std::min(oldest, lanes_[lane].until);
   }
   uptime_.advance(now, vouched);

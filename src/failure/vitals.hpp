@@ -30,7 +30,7 @@ class Vitals {
   /// stopped does not count that time, unless `counts_alone`: a scheduler that suspends a job may
   /// not know of its engines.
   Duration look(const JobClock& clock, Time now, bool counts_alone);
-  void on_heard(Time time) { hearing_.extend(time, time); }
+  void on_heard(Time time) { hearing_.extend(time, time, own_wait_); }
   /// As on_heard(), but it has also brought the job's clock.
   void on_heartbeat(Time sent);
   bool is_hearing() const;
@@ -43,7 +43,8 @@ class Vitals {
 
   /// The time, on the job's clock, as of which the node can vouch for all its ranks. Each counts
   /// only when it ran together with all of the engine, while the node heard another. So faults that
-  /// follow each other are one silence, but the pauses of different ranks do not add up.
+  /// follow each other are one silence, but the pauses of different ranks do not add up. A thread
+  /// that waits for a core counts as running, or those on a busy one would never run together.
   Time sign_of_life(const JobClock& clock);
 
   Time rank_ran_at(int local) const { return ranks_[local].run.until; }
@@ -63,9 +64,11 @@ class Vitals {
     // Its last break, even if that was too short for an outage.
     Time break_began{};
     Time break_ended{};
+    Duration core_wait{};  ///< Of its thread, as of `until`.
 
-    /// It worked at `time`. If that ends an outage, it was back by `back_by`.
-    void extend(Time time, Time back_by);
+    /// It worked at `time`. If that ends an outage, it was back by `back_by`. So much of the gap is
+    /// `excused`, and counts towards neither an outage nor a break.
+    void extend(Time time, Time back_by, Duration excused);
     /// When it last worked, as of `time`.
     Time worked_by(Time time) const;
   };
@@ -78,11 +81,13 @@ class Vitals {
     Time sign;
   };
 
+  Duration wait_since(Run& run, Duration core_wait) const;
   bool is_fresh(Time time) const { return engine_.until - time <= kLongestGap; }
 
   const Node& node_;
   Uptime uptime_;
   Run engine_;
+  Duration own_wait_{};  ///< For a core, before the last look. It saw nothing meanwhile.
   Run hearing_;
   Duration doubt_{};
   std::vector<Rank> ranks_;

@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include "base/clock.hpp"
+#include "base/core_wait.hpp"
 #include "base/quiet_thread.hpp"
 #include "base/waiting.hpp"
 #include "runtime/last_thread.hpp"
@@ -34,6 +35,8 @@ ProgressThread::ProgressThread(const Attachment& attachment, RankQueues& queues,
     stop();
     throw;
   }
+  // It opens a file, which must not take the number of a closed standard stream.
+  while (!is_watching_) std::this_thread::yield();
 }
 
 ProgressThread::~ProgressThread() { stop(); }
@@ -70,7 +73,10 @@ void ProgressThread::work() {
 }
 
 void ProgressThread::watch() {
+  const CoreWait core_wait;
+  is_watching_ = true;
   while (!is_over() && !stopping_) {
+    queues_.core_wait.store(core_wait.total());
     const Time next_beat = watchdog_.beat(clock_now());
     exit_if_the_program_has_ended();
     if (attendant_ != nullptr && attendant_->has_lost_launcher())

@@ -39,13 +39,14 @@ class ProgressThread {
   void on_engine_gone();
 
   const Attachment& attachment_;
-  const RankQueues& queues_;
+  RankQueues& queues_;
   RankDriver& driver_;
   const Attendant* attendant_;
   std::function<void(const Cause&)> on_failure_;
   Watchdog watchdog_;
   std::mutex mutex_;  ///< Guards the threads below, until stopping_ is set.
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> is_watching_ = false;
   std::thread worker_;
   std::thread watcher_;
 };

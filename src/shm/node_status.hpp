@@ -101,9 +101,10 @@ struct ThreadStatus {
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;
   std::atomic<Time> rung_at;
   alignas(kCacheLine)
-      std::atomic<Time> ran_at;  ///< Its last pass, or the end of the sleep that it has begun.
-  std::atomic<Time> held_at;     ///< When it was last seen to wait for a rank's memory.
-  std::atomic<bool> is_idle;     ///< A lane sleeps beyond `ran_at`, which HeldLanes then renews.
+      std::atomic<Time> ran_at;     ///< Its last pass, or the end of the sleep that it has begun.
+  std::atomic<Time> held_at;        ///< When it was last seen to wait for a rank's memory.
+  std::atomic<bool> is_idle;        ///< A lane sleeps beyond `ran_at`, which HeldLanes then renews.
+  std::atomic<Duration> core_wait;  ///< See CoreWait. It is stored before `ran_at`.
   alignas(kCacheLine) std::atomic<std::uint32_t> halted;
   std::atomic<std::uint32_t> resends;  ///< 1 while a lane may read a block for a second time.
   SharedUnanswered longest_wait;

@@ -64,6 +64,7 @@ struct RankQueues {
   Bell caller_bell;  ///< Wakes the threads that wait or make progress.
   alignas(kCacheLine) std::atomic<std::uint32_t> watchers;  ///< Threads in wait_until.
   alignas(kCacheLine) std::atomic<std::uint64_t> beat;
+  std::atomic<Duration> core_wait;  ///< Of the thread that beats, which stores it first.
   std::atomic<RankState> state;
   Text abort_reason;
 
