@@ -22,7 +22,8 @@ std::thread start_quiet_thread(Work work) {
   sigset_t all{};
   sigset_t before{};
   sigfillset(&all);
-  sigdelset(&all, SIGSEGV);  // Blocked, it would kill without running any handler.
+  // Blocked, these would kill without running any handler.
+  for (const int fault : {SIGSEGV, SIGBUS}) sigdelset(&all, fault);
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const ScopeExit unblocks([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
   try {

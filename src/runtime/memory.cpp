@@ -132,6 +132,11 @@ void Memory::open_to_node(const Segment& segment) {
   copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt);
 }
 
+void Memory::end_loans() {
+  if (gate_) gate_->shut();  // A paused neighbour may have looked at the halt before it was set.
+  loans().await_copy();
+}
+
 std::uint64_t Memory::room_for_copies() const { return kRoomForCopies; }
 
 bool Memory::is_bulk(std::uint64_t bytes) const {
@@ -148,13 +153,11 @@ bool Memory::is_plain(const Extent& addresses, Use use) const {
 
 /// Valgrind would have to be told of each row that a lane has written.
 RowMaps* Memory::row_maps() const {
-  return is_under_valgrind() ? nullptr : &segment_->queues(local_).row_maps;
+  RankQueues& queues = segment_->queues(local_);
+  return is_under_valgrind() || queues.is_out_of_reach.load() ? nullptr : &queues.row_maps;
 }
 
-/// Through /proc/self/mem, each row is a system call.
-std::uint64_t Memory::least_mapped_row() const {
-  return segment_->queues(local_).is_out_of_reach.load() ? 2 * kLeastMappedRow : kLeastMappedRow;
-}
+std::uint64_t Memory::least_mapped_row() const { return kLeastMappedRow; }
 
 bool Memory::is_mapped(const Extent& addresses) const {
   const std::uint64_t before = addresses.offset % getpagesize();

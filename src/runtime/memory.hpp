@@ -96,6 +96,8 @@ class Memory final : public NodeMemory {
   void on_failure_to_view(std::function<void(const Error&)> give_up) {
     give_up_ = std::move(give_up);
   }
+  /// For a node that has halted. Afterwards no neighbour or thread copies what this rank has lent.
+  void end_loans();
   /// A long reservation ends if this throws.
   void check_with(LongWork::Check check) { check_ = std::move(check); }
   Bytes view(int local, const Extent& extent) const override;

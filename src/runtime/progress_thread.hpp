@@ -23,7 +23,7 @@ class ProgressThread {
 
   void stop();
 
-  /// Why the job is over, if it is. Once it is, nothing more lands.
+  /// Why the job is over, if it is. Once it is, no lane lands anything more.
   std::optional<Cause> failure() const { return watchdog_.failure(); }
   bool is_agreed() const { return watchdog_.is_agreed(); }
   bool is_over() {

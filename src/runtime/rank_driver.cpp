@@ -68,6 +68,7 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
 bool RankDriver::is_crowded() { return progress_.steps().active_count() >= kCrowdOfSteps; }
 
 bool RankDriver::poll(Time now, int own_waiters) {
+  const std::scoped_lock passing(pass_mutex_);
   const bool worked = progress_.poll(now, socket_);
   break_ends_ = {};
   // This pass has read the verdict, and each of these steps has yet to be failed by a call.

@@ -67,7 +67,9 @@ class RankDriver {
   /// The progress thread's turn: it works, or sleeps until `until` at most. If memory runs out, it
   /// raises the alarm and keeps the lock until `await_end` returns.
   void attend(Time until, const std::function<void()>& await_end);
-  /// Ends that sleep. Any thread may call.
+  /// Waits for a pass that is under way, which a slow page may hold up. Any thread may call.
+  void await_pass() { const std::scoped_lock passing(pass_mutex_); }
+  /// Ends the sleep of attend(). Any thread may call.
   void interrupt();
   /// Tells the other nodes that this one's engine has died. Any thread may call.
   void send_obituary() const;
@@ -95,6 +97,7 @@ class RankDriver {
   Fd timer_;
 
   std::mutex mutex_;
+  std::mutex pass_mutex_;
   Progress progress_;
   std::atomic<int> waiters_ = 0;
   std::atomic<Time> waiter_polled_at_{};

@@ -92,6 +92,15 @@ std::vector<const Counts*> Session::node_counts() const {
   return all;
 }
 
+/// The lanes have stopped by then, and a pass or copy that begins later sees the halt.
+bool Session::is_over() {
+  if (!progress_thread_.is_over()) return false;
+  if (is_forked()) return true;  // It has none of the threads, and may have copied a held lock.
+  driver_.await_pass();
+  memory().end_loans();
+  return true;
+}
+
 bool Session::is_forked() const { return forks.load() != fork_count_; }
 
 void Session::check_not_forked() const {
@@ -206,9 +215,8 @@ Error Session::blame(const Cause& cause, std::uint64_t step) const {
 }
 
 void Session::check_not_failed(const char* operation, std::uint64_t step) {
-  const std::optional<Cause> cause = progress_thread_.failure();
+  const std::optional<Cause> cause = is_over() ? progress_thread_.failure() : std::nullopt;
   if (!cause) return;
-  memory().loans().await_copy();  // Nothing may land after the error.
   report(step);
   const std::string where = step == 0 ? "" : fmt::format("{} step {} failed: ", operation, step);
   const bool is_agreed = progress_thread_.is_agreed() && !has_ignored_verdict_;

@@ -164,7 +164,9 @@ class Session {
 
   bool has_reported() const { return reported_; }
   void report_leaving() const { bootstrap_->left(); }
-  bool is_over() { return progress_thread_.is_over(); }
+  /// Once it has said so, the program's memory is its own: no copy is under way, and none begins.
+  /// It needs no lock. No call may learn of the job's end in another way.
+  bool is_over();
   /// True in a forked child, which shares the memory but must leave the job alone.
   bool is_forked() const;
   void check_not_forked() const;

@@ -30,6 +30,10 @@ Gate::Gate() {
   *static_cast<std::uint64_t*>(page) = key_.word;
 }
 
+void Gate::shut() const {
+  if (key_.address != 0) mprotect(reinterpret_cast<void*>(key_.address), getpagesize(), PROT_NONE);
+}
+
 Gate::~Gate() {
   if (key_.address != 0) munmap(reinterpret_cast<void*>(key_.address), getpagesize());
 }

@@ -24,6 +24,8 @@ class Gate {
   ~Gate();
 
   const Key& key() const { return key_; }
+  /// Refuses every call that has yet to begin. Any thread may call.
+  void shut() const;
 
  private:
   Key key_{};

@@ -49,7 +49,7 @@ class Loans {
   bool copy(Use use, std::uint64_t address, std::span<std::byte> bytes) const;
 
   std::atomic<std::uint32_t> publications_ = 0;
-  std::mutex mutex_;
+  std::recursive_mutex mutex_;  ///< A handler of SIGSEGV may abort the job from within a copy.
   std::vector<const Lendable*> lent_;
 };
 

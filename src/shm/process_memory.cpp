@@ -107,21 +107,19 @@ std::optional<ProcessMemory::Fault> ProcessMemory::copy(Stretches stretches, con
                                                         bool writes) const {
   const std::atomic_ref known_pid(pid_);
   const pid_t pid = gate.address != 0 ? known_pid.load(std::memory_order_relaxed) : 0;
-  while (pid != 0 && !stretches.empty()) {
+  while (!stretches.empty()) {
     const Stretches some = stretches.first(std::min(stretches.size(), kMostStretches));
-    std::optional<std::size_t> count = copy_by_pid(pid, some, gate, writes);
+    std::optional<std::size_t> count =
+        pid != 0 ? copy_by_pid(pid, some, gate, writes) : std::nullopt;
     if (!count) {
       known_pid.store(0, std::memory_order_relaxed);  // Linux may log each refusal.
-      break;
+      return Fault{some.front().address, EPERM};
     }
     for (const auto& [address, local] : some) {
       if (*count < local.size()) return Fault{address + *count, EFAULT};
       *count -= local.size();
     }
     stretches = stretches.subspan(some.size());
-  }
-  for (const auto& [address, local] : stretches) {
-    if (const auto fault = writes ? write(address, local) : read(address, local)) return fault;
   }
   return std::nullopt;
 }

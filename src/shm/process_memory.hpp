@@ -9,12 +9,8 @@
 
 namespace landfall {
 
-/// Reads and writes another process's ordinary memory by address, through the /proc/self/mem that
-/// the process has opened. That needs no right to trace it, and never reaches a later process with
-/// the same pid. Any thread may call.
-///
-/// Linux may copy a word in parts, or store it twice. It also writes to pages that are read-only,
-/// so the caller must know that the owner allows the write.
+/// Reads and writes another process's ordinary memory by address. It never reaches a later process
+/// with the same pid. Linux may copy a word in parts, or store it twice. Any thread may call.
 class ProcessMemory {
  public:
   /// The bytes before `address` have been copied, and the rest have not.
@@ -24,8 +20,8 @@ class ProcessMemory {
 
     /// The process has ended, or runs another program.
     bool is_gone() const { return error == ESRCH; }
-    /// Linux allows no copy by the pid, and there is no descriptor.
-    bool is_refusal() const { return error == EBADF; }
+    /// No call by the pid passes the gate, as under Yama.
+    bool is_refusal() const { return error == EPERM; }
   };
 
   /// Bytes of the process, and their place in ours.
@@ -51,12 +47,13 @@ class ProcessMemory {
   /// False once a call by the pid has been refused.
   bool has_pid() const { return std::atomic_ref(pid_).load(std::memory_order_relaxed) != 0; }
 
+  // These use the /proc/self/mem that the process has opened, which needs no right to trace it.
+  // That ignores mprotect, so the caller must know that the owner allows the access.
   [[nodiscard]] std::optional<Fault> read(std::uint64_t address, std::span<std::byte> into) const;
   [[nodiscard]] std::optional<Fault> write(std::uint64_t address, Bytes bytes) const;
 
-  // These are faster for large copies. They take many stretches in one call by the pid, which only
-  // the process's Gate makes safe. Where Linux refuses that, as under Yama, they use the
-  // descriptor.
+  // These take many stretches in one call by the pid, which only the process's Gate makes safe.
+  // They stop at a page where the process itself would get a signal.
   [[nodiscard]] std::optional<Fault> read(Stretches stretches, const Gate::Key& gate) const;
   [[nodiscard]] std::optional<Fault> write(Stretches stretches, const Gate::Key& gate) const;
 

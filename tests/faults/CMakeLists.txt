@@ -38,6 +38,10 @@ set(seed 0)
 foreach(scenario IN LISTS scenarios)
   math(EXPR seed "${seed} + 1")
   add_fault_test(${scenario} run ${scenario} --seed ${seed})
+  if(scenario MATCHES "^(lent|no_rights)_(cut|wake_node|pause_engine)")
+    # Their large blocks are costly, and the other scenarios take the sanitizers along these paths.
+    set_property(TEST faults.${scenario} APPEND PROPERTY LABELS no-sanitizer)
+  endif()
   if(scenario MATCHES "^no_rights")
     # Their ranks and copy threads never rest.
     set_property(TEST faults.${scenario} PROPERTY PROCESSORS 6)

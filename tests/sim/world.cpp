@@ -107,6 +107,9 @@ class World final : Actor {
  private:
   double seconds() const { return stage_.now().time_since_epoch() / 1.0s; }
   LocalRank local_rank(int rank) const {
+    // Without a gate, as under Yama, a rank copies its lent blocks itself.
+    if (hash_of(stage_.scenario.timing_seed, rank, 2) % 4 != 0)
+      queues_.as<RankQueues>()[rank].gate = gate_.key();
     // Workspaces lie anywhere.
     return {rank,
             &queues_.as<RankQueues>()[rank],
@@ -232,7 +235,8 @@ class World final : Actor {
   Pages queues_;
   Pages memory_;
   Heaps heaps_;
-  ProcessMemory own_memory_{ProcessMemory::open_own()};
+  Gate gate_;
+  ProcessMemory own_memory_{ProcessMemory::open_own(), getpid()};
   Judges judges_;
   Network network_;
   Fabric fabric_;

@@ -33,7 +33,10 @@ class Orders : public testing::Test {
 };
 
 TEST_F(Orders, ABlockThatCannotBeWrittenDoesNotCountAsLanded) {
-  const ProcessMemory memory(ProcessMemory::open_own());
+  const Gate gate;
+  if (gate.key().address == 0) GTEST_SKIP() << "there is no room for a gate";
+  const ProcessMemory memory(Fd(), getpid());
+  fake_.ranks[0].queues->gate = gate.key();
   fake_.node.ranks[0].ordinary_memory = &memory;
   auto& landed = *reinterpret_cast<std::uint64_t*>(fake_.ranks[0].memory.data());
   long word = 0;

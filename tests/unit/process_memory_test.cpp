@@ -107,7 +107,9 @@ std::vector<ProcessMemory::Stretch> every_other_word(std::vector<long>& local) {
 
 std::vector<long> every_other_word_of(const GatedChild& child) {
   std::vector<long> found(words.size() / 2, -1);
-  EXPECT_FALSE(ProcessMemory(child.descriptor()).read(every_other_word(found), {}));
+  const ProcessMemory memory(child.descriptor());
+  for (const auto& [address, local] : every_other_word(found))
+    EXPECT_FALSE(memory.read(address, local));
   return found;
 }
 
@@ -139,7 +141,7 @@ TEST(ProcessMemory, APidThatHasPassedToAnotherProcessIsNotReached) {
   std::vector<long> source(words.size() / 2, 7);
   for (const auto& fault :
        {writer.write(every_other_word(source), key), reader.read(every_other_word(source), key)})
-    EXPECT_TRUE(fault.value_or(ProcessMemory::Fault{}).is_gone());
+    EXPECT_TRUE(fault.value_or(ProcessMemory::Fault{}).is_refusal());
   EXPECT_EQ(every_other_word_of(heir), std::vector<long>(source.size()));
 }
 

@@ -23,6 +23,7 @@ IN_BULK = [
 ]
 WHILE_LENT = ["kill_rank", "wake_rank_late"]
 WITHOUT_RIGHTS = ["kill_rank", "kill_engine", "wake_rank_late", "pause_rank_2s"]
+ON_EITHER_PATH = ["cut_node", "wake_node_late", "pause_engine_2s"]
 TRIP_SECONDS = 60
 CUT_ATTEMPTS = 30
 
@@ -178,4 +179,6 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
 LENDING: dict[str, Callable[[Trial], None]] = {
     **{f"lent_{name}": partial(lent, ORIGINALS[name]) for name in WHILE_LENT},
     **{f"no_rights_{name}": partial(without_rights, ORIGINALS[name]) for name in WITHOUT_RIGHTS},
+    **{f"lent_{name}": partial(lent, ORIGINALS[name]) for name in ON_EITHER_PATH},
+    **{f"no_rights_{name}": partial(without_rights, ORIGINALS[name]) for name in ON_EITHER_PATH},
 }
