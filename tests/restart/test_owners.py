@@ -14,6 +14,10 @@ KILL = "barrier raise=9@1#0 barrier"
 
 
 class Inputs(DiskTest):
+    def tearDown(self):
+        self.await_end_of_all()  # No launcher waits for the engines and writers.
+        super().tearDown()
+
     def start_reader(self, line, **variables):
         return self.start("sh", "-c", line, env={"LANDFALL_CHECKPOINT_DIR": str(self.dir),
                                                  "AWAIT_INPUT": "1", **variables})
@@ -95,6 +99,7 @@ class Members(DiskTest):
         self.fails(self.launch("", SAVER, "save=1", env=empty), "DIR is empty", status=2)
         self.assertRegex(self.succeeds(self.start(SAVER, "save=1", env=empty)),
                          "invalid_argument: .*DIR is empty")
+        self.await_end_of_all()
 
     def test_a_job_of_some_ranks_restarts_from_the_disk(self):
         options = "--nodes 2 --max-restarts 1"
@@ -187,6 +192,19 @@ class Restarts(DiskTest):
         self.dir.rename(self.dir.with_name("moved"))
         self.touch("go")
         self.assertEqual(self.succeeds(job).count("restored 1 whole"), 4, job.text)
+
+    def test_a_restore_does_not_push_out_the_checkpoint_before(self):
+        self.run_saver(self.OPTIONS, "save=1#0 wait_for_disk#0 save=2#0 wait_for_disk#0 "
+                       f"restore wait_for_disk {KILL} restore")
+        self.assertEqual(self.listing(), [(2, "whole"), (1, "whole")])
+
+    def test_nor_does_one_whose_first_copy_a_killed_writer_has_left(self):
+        self.run_saver("--nodes 2", "save=1 wait_for_disk save=2 unfinished")
+        shutil.copytree(self.dir, self.folder / "copy")
+        self.run_saver("--nodes 2", "restore restore unfinished")
+        shutil.copytree(self.folder / "copy", self.dir, dirs_exist_ok=True)
+        self.run_saver("--nodes 2", "restore restore unfinished")
+        self.assertEqual(self.listing(), [(2, "whole"), (1, "whole")])
 
     def test_damaged_memory_gives_way_to_the_disk(self):
         for name, first in (("sea", "restore#1"), ("ice", "resize_as_saved#1 restore#1")):

@@ -139,7 +139,11 @@ void Drain::count_restored() {
     folder.storage().sync_folder(folder.path_of(restored.first));
     folder.storage().sync_folder(folder.path());
     count(restored.first, restored.second);
-    if (const auto older = find_sound(restored.first)) {
+    auto older = find_sound(restored.first);
+    for (; older && repeats_last(older->first, older->second.step);
+         older = find_sound(older->first))
+      note_double(older->first);
+    if (older) {
       folder.storage().sync_folder(folder.path_of(older->first));
       last_but_one_ = std::max(last_but_one_, older->first);
     }
@@ -156,12 +160,23 @@ void Drain::count(const Key& key, std::uint64_t step) {
                             error.what()));
   }
   damaged_.erase(key);
-  if (key < last_) {
-    last_but_one_ = std::max(last_but_one_, key);
-    return;
+  if (key != last_ && repeats_last(key, step)) {
+    note_double(std::min(key, last_));
+  } else if (key != last_) {
+    last_but_one_ = std::max(last_but_one_, std::min(key, last_));
   }
-  if (last_ < key) last_but_one_ = std::exchange(last_, key);
+  if (key < last_) return;
+  last_ = key;
   status_.step_on_disk = step;
+}
+
+bool Drain::repeats_last(const Key& key, std::uint64_t step) const {
+  return node_ == 0 && status_.step_on_disk == step && tenancy_.folder().are_alike(key, last_);
+}
+
+void Drain::note_double(const Key& key) {
+  doubles_.insert(key);
+  tidied_ = {};
 }
 
 bool Drain::attach() {
@@ -269,7 +284,7 @@ void Drain::recount() {
   if (restored_ && guarded(failure, [&] { tenancy_.check(); })) count_restored();
   for (const Key& key : keys) {
     if (key != tenancy_.key_of(key.sequence) || key.sequence >= oldest_wanted_ ||
-        key <= last_but_one_ || key == last_)
+        key <= last_but_one_ || key == last_ || doubles_.contains(key))
       continue;
     // After a failed sync, another proves something only if the folder has changed since.
     for (const Path& each : {folder.path_of(key), folder.path()}) scribe_.refresh(each);
@@ -288,8 +303,9 @@ void Drain::tidy(std::uint64_t sequence) {
   recount();
   tidied_ = limits();
   try {
-    tell_of(scribe_.remove_before(last_but_one_, tenancy_.key_of(oldest_wanted_),
-                                  needs_room() ? damaged_ : std::set<Key>()));
+    std::set<Key> unwanted = std::exchange(doubles_, {});
+    if (needs_room()) unwanted.insert(damaged_.begin(), damaged_.end());
+    tell_of(scribe_.remove_before(last_but_one_, tenancy_.key_of(oldest_wanted_), unwanted));
   } catch (const DiskError& error) {
     tell_of({{tenancy_.folder().path(), error}});
   } catch (const Refusal&) {

@@ -84,6 +84,10 @@ class Drain {
                std::uint64_t sequence = UINT64_MAX);
   /// Node 0 removes a checkpoint that a newer one has overtaken, whoever is still writing it.
   bool may_be_removed(std::uint64_t sequence);
+  /// A restore from memory is written like a save, since the disk may lack it. If it has it, the
+  /// older of the two goes, and not the checkpoint before.
+  bool repeats_last(const Key& key, std::uint64_t step) const;
+  void note_double(const Key& key);
   bool attach();
   void take();
   /// The newest before `limit` that is not known to be damaged.
@@ -125,6 +129,7 @@ class Drain {
   std::tuple<Key, std::uint64_t, bool> tidied_;            ///< The limits of the last removal.
   std::set<Key> damaged_;                                  ///< Or not known to be synced.
   std::optional<std::pair<Key, std::uint64_t>> restored_;  ///< With its step, until it counts.
+  std::set<Key> doubles_;                                  ///< A later checkpoint repeats each.
   /// The two newest on disk. The second stays in case the first is found damaged.
   Key last_;
   Key last_but_one_;
