@@ -1,5 +1,6 @@
 #include "launcher/process_table.hpp"
 
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -20,24 +21,53 @@ namespace {
 
 std::set<pid_t> abandoned;
 
+/// `access` is S_IRUSR or S_IWUSR, which is how /proc shows the mode of a descriptor.
+std::set<std::string> find_pipes(pid_t pid, mode_t access) {
+  std::set<std::string> pipes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end;
+       !error && entry != end; entry.increment(error)) {
+    std::error_code closed;
+    const std::string name = std::filesystem::read_symlink(*entry, closed);
+    struct stat link {};
+    if (name.starts_with("pipe:") && ::lstat(entry->path().c_str(), &link) == 0 &&
+        (link.st_mode & access) != 0)
+      pipes.insert(name);
+  }
+  return pipes;
+}
+
 }  // namespace
+
+std::optional<Process> find_process(pid_t pid) {
+  // "pid (name) state parent ...", where the name may hold any character.
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
+  char state = 0;
+  pid_t parent = 0;
+  if (!(std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> parent))
+    return std::nullopt;
+  return Process{pid, state == 'T', line.substr(0, line.rfind(')')).substr(line.find('(') + 1),
+                 parent};
+}
+
+bool is_stopped(pid_t pid) { return find_process(pid).value_or(Process{}).stopped; }
+
+bool reads_from(pid_t reader, pid_t writer) {
+  const auto written = find_pipes(writer, S_IWUSR);
+  return std::ranges::any_of(find_pipes(reader, S_IRUSR),
+                             [&](const auto& pipe) { return written.contains(pipe); });
+}
 
 ProcessTable::ProcessTable() {
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
-    Process process;
-    if (!(std::istringstream(entry.path().filename()) >> process.pid)) continue;
-    if (abandoned.contains(process.pid)) continue;
-    // "pid (name) state parent ...", where the name may hold any character.
-    std::string line;
-    std::getline(std::ifstream(entry.path() / "stat"), line, '\0');
-    char state = 0;
-    pid_t parent = 0;
-    if (!(std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> parent)) continue;
-    process.stopped = state == 'T';
-    process.name = line.substr(0, line.rfind(')')).substr(line.find('(') + 1);
-    by_pid_.emplace(process.pid, process);
-    by_parent_.emplace(parent, process);
+    pid_t pid = 0;
+    if (!(std::istringstream(entry.path().filename()) >> pid) || abandoned.contains(pid)) continue;
+    const std::optional<Process> process = find_process(pid);
+    if (!process) continue;
+    by_pid_.emplace(pid, *process);
+    by_parent_.emplace(process->parent, *process);
   }
 }
 

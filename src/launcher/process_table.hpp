@@ -16,7 +16,17 @@ struct Process {
   pid_t pid = 0;
   bool stopped = false;  ///< By a signal, and not by a debugger.
   std::string name{};
+  pid_t parent = 0;
+
+  /// An engine, a writer or the like, and not something of the user's.
+  bool is_landfalls() const { return name.starts_with("landfall-"); }
 };
+
+/// Nothing if it is gone.
+std::optional<Process> find_process(pid_t pid);
+bool is_stopped(pid_t pid);
+/// Whether `reader` has the reading end of a pipe that `writer` writes.
+bool reads_from(pid_t reader, pid_t writer);
 
 /// How long a process may take to die of SIGKILL. One that waits for a dead file server never does.
 inline constexpr Duration kKillPatience = std::chrono::seconds(10);

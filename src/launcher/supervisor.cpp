@@ -9,7 +9,6 @@
 #include "base/clock.hpp"
 #include "base/engine_exit.hpp"
 #include "base/log.hpp"
-#include "checkpoint/disk/writer_link.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -21,19 +20,14 @@ using namespace std::chrono_literals;
 constexpr Duration kShortGrace = 5s;
 /// Enough to print an error. The latest comes 4.75 s after a fault, so the job still ends in 5 s.
 constexpr Duration kMpiGrace = 250ms;
-constexpr Duration kSweepInterval = 500ms;
-constexpr Duration kTermToKill = 2s;
-/// Engines outlive their ranks a little, to tell the other nodes how the job ended.
-constexpr Duration kLeftoverGrace = 3s;
 /// `timeout` and batch systems deliver one signal by several ways at once. That is not a second
 /// one.
 constexpr Duration kSameInterrupt = 1s;
 /// Takes the place of kShortGrace before a restart, which every other node is waiting for.
 constexpr Duration kGraceBeforeRestart = 100ms;
-/// A process may fork while its family is being killed.
-constexpr Duration kKillInterval = 100ms;
 /// A gap between two advances of more than two of these is this launcher's own pause.
 constexpr Duration kTick = 250ms;
+constexpr Duration kTimeToWakeAll = 2s;
 constexpr Duration kLookInterval = 1s;
 constexpr Duration kMachineLookInterval = 100ms;
 /// From the limit for a silent machine until ranks that wait in MPI have ended, with some slack.
@@ -53,13 +47,6 @@ Duration time_for_survivors(const Settings& settings) {
 
 bool any_stopped(const std::vector<Process>& processes) {
   return std::ranges::any_of(processes, &Process::stopped);
-}
-
-/// They write the last checkpoint to --checkpoint-dir once the ranks are gone.
-std::vector<Process> find_writers(const ProcessTable& table) {
-  std::vector<Process> found = table.family(::getpid());
-  std::erase_if(found, [](const Process& each) { return each.name != disk::kWriterName; });
-  return found;
 }
 
 }  // namespace
@@ -91,24 +78,47 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
   return outcome_.exit_status();
 }
 
-bool Supervisor::is_over() const { return hung_up_ && (can_end_no_more_ || !has_children()); }
+bool Supervisor::is_over() const { return hung_up_ && leftovers_ && leftovers_->are_gone(); }
+
+bool Supervisor::is_suspended() const {
+  // Ctrl-Z stops the launcher and its ranks, but not this process.
+  return is_stopped(::getppid()) ||
+         (!running_.empty() && std::ranges::all_of(running_, [&](const auto& each) {
+           return is_stopped(gather_.joined_process(each.second.number));
+         }));
+}
 
 Time Supervisor::deadline() const {
-  const Time own = std::min(next_sweep_, next_kill_);
+  const Time own =
+      std::min(advanced_at_ + kTick, leftovers_ ? leftovers_->deadline() : next_sweep_);
   if (hung_up_) return own;
-  return std::min({own, advanced_at_ + kTick, next_look_, next_machine_look_, gather_.deadline(),
-                   rendezvous_.deadline(), ranks_are_gone() ? end_of_grace_ : kNever});
+  return std::min({own, next_look_, next_machine_look_, gather_.deadline(), rendezvous_.deadline(),
+                   ranks_are_gone() ? end_of_grace_ : kNever});
 }
 
 void Supervisor::excuse_own_pause(Time now) {
-  const Duration pause = now - std::exchange(advanced_at_, now) - kTick;
-  if (pause <= kTick) return;
+  const Duration gap = now - std::exchange(advanced_at_, now);
+  const Duration pause = gap - kTick;
+  if (pause <= kTick) {
+    const bool is_ending = leftovers_ || interrupted_at_ != kNever;
+    if (is_ending && !outcome_.failed() && is_stopped(::getppid())) put_off_ending(now, gap);
+    return;
+  }
   // The whole machine may have stood still, and the others need a moment to be heard again.
   if (pause > kLookInterval) next_machine_look_ = now + 2 * kLookInterval;
   gather_.excuse(pause);
   rendezvous_.excuse(pause);
+  put_off_ending(now, pause);
+}
+
+void Supervisor::put_off_ending(Time now, Duration pause) {
+  all_awake_at_ = now + kTimeToWakeAll;
   put_off(end_of_grace_, pause);
-  put_off(writers_until_, pause);
+  put_off(end_of_mpi_, pause);
+  for (auto& [pid, rank] : running_) {
+    if (rank.told_to_end) *rank.told_to_end += pause;
+  }
+  if (leftovers_) leftovers_->excuse(pause, all_awake_at_);
 }
 
 void Supervisor::advance(Time now) {
@@ -117,27 +127,24 @@ void Supervisor::advance(Time now) {
   gather_.advance(now);
   serve_pmi();
   kill_aborting_ranks(now);
-  if (now >= next_kill_ && awaits_writers(now)) next_kill_ = now + kKillInterval;
-  if (now >= next_kill_) kill_everything(now);
   if (!hung_up_) talk(now);
   if (!ranks_are_gone()) return;
-  if (!std::exchange(has_only_leftovers_, true)) {
+  if (!leftovers_) {
     if (pmi_) pmi_->stop();
-    next_sweep_ = now;
-    next_kill_ = now + kLeftoverGrace;
-    writers_until_ = now + settings_.grace;
+    leftovers_.emplace(now, settings_.grace, has_lasting_work(), killed_);
   }
-  end_leftovers(now);
+  if (interrupted_at_ != kNever) leftovers_->cut_grace(end_of_grace_);
+  leftovers_->advance(now);
 }
 
-bool Supervisor::awaits_writers(Time now) const {
-  return now < std::min(writers_until_, interrupted_at_ == kNever ? kNever : end_of_grace_) &&
-         !find_writers(ProcessTable()).empty();
+bool Supervisor::has_lasting_work() const {
+  const bool keeps_checkpoints = checkpoints_ != nullptr || !settings_.checkpoint_dir.empty();
+  return !outcome_.failed() || (keeps_checkpoints && outcome_.has_joined_a_job());
 }
 
 void Supervisor::talk(Time now) {
   for (const Fields& message : rendezvous_.advance(now)) handle(message);
-  if (has_only_leftovers_ && now >= end_of_grace_) {
+  if (leftovers_ && now >= end_of_grace_) {
     outcome_.note_error("the ranks on other machines have not finished");
   }
   if (now >= next_look_) look(now);
@@ -214,7 +221,7 @@ void Supervisor::kill_aborting_ranks(Time now) {
   for (auto& [pid, rank] : running_) {
     if (!outcome_.take_mpi_abort(rank.number)) continue;
     rank.told_to_end = now;
-    for (const Process& process : ProcessTable().family(pid)) ::kill(process.pid, SIGKILL);
+    for (const pid_t each : find_program(pid, rank, ProcessTable())) ::kill(each, SIGKILL);
   }
 }
 
@@ -323,7 +330,7 @@ void Supervisor::look_for_stopped_mpi(Time now) {
   if (std::ranges::none_of(running_, [&](const auto& each) { return is_unwatched(each.second); }))
     return;
   const ProcessTable table;
-  const bool is_suspended = table.family(::getppid()).front().stopped;
+  const bool is_suspended = is_stopped(::getppid());
   for (auto& [pid, rank] : running_) {
     const bool counts = !is_suspended && is_unwatched(rank) && any_stopped(table.family(pid));
     rank.stopped_looks = counts ? rank.stopped_looks + 1 : 0;
@@ -384,22 +391,40 @@ void Supervisor::begin_ending_mpi(Time now) {
   next_sweep_ = std::min(next_sweep_, end);
 }
 
+/// The program and the wrappers around it, outermost first, so that no script goes on to its next
+/// command. Filters hold output that a restart does not repeat, and end when their input does.
+std::vector<pid_t> Supervisor::find_program(pid_t pid, const Rank& rank,
+                                            const ProcessTable& table) const {
+  const pid_t joined = gather_.joined_process(rank.number);
+  const pid_t program = table.is_in_family(pid, joined) ? joined : pid;
+  std::vector<pid_t> found;
+  for (const Process& each : table.family(pid)) {
+    if (joined == 0 || each.pid == program ||
+        (table.is_in_family(each.pid, program) && !reads_from(each.pid, program)))
+      found.push_back(each.pid);
+  }
+  return found;
+}
+
 void Supervisor::end_stragglers(Time now) {
   const ProcessTable table;
   std::vector<pid_t> killed;
   for (auto& [pid, rank] : running_) {
-    const auto family = table.family(pid);
-    const bool stopped = any_stopped(family);
+    const bool stopped = now >= all_awake_at_ && any_stopped(table.family(pid));
     const bool unaware = interrupted_at_ == kNever && gather_.joined_process(rank.number) == 0;
     const Time end =
         std::min(end_of_grace_, outcome_.is_in_mpi(rank.number) ? end_of_mpi_ : kNever);
-    if (!stopped && !unaware && now < end) continue;
+    const bool may_be_suspended = interrupted_at_ != kNever && !outcome_.failed();
+    if ((!stopped || may_be_suspended) && !unaware && now < end) continue;
 
     const bool kill =
         stopped || kills_ranks_ || (rank.told_to_end && now >= *rank.told_to_end + kTermToKill);
     if (rank.told_to_end && !kill) continue;
     rank.told_to_end = rank.told_to_end.value_or(now);
-    for (const Process& process : family) ::kill(process.pid, kill ? SIGKILL : SIGTERM);
+    for (const pid_t each : find_program(pid, rank, table)) {
+      ::kill(each, kill ? SIGKILL : SIGTERM);
+      if (kill) killed_.insert(each);
+    }
     outcome_.note_straggler(rank.number);
     if (kill) killed.push_back(pid);
   }
@@ -408,33 +433,6 @@ void Supervisor::end_stragglers(Time now) {
     gather_.close(outcome_.describe_exit(running_.extract(pid).mapped().number, SIGKILL));
   }
   next_sweep_ = std::min(now + kSweepInterval, end_of_mpi_ > now ? end_of_mpi_ : kNever);
-}
-
-bool Supervisor::kill_leftover(const Process& process) {
-  if (process.name == disk::kWriterName && !std::exchange(has_told_of_writers_, true))
-    log_line("killing a writer that is paused or late; the last checkpoint may not be on disk");
-  return ::kill(process.pid, SIGKILL) == 0;
-}
-
-void Supervisor::end_leftovers(Time now) {
-  if (!has_children()) next_sweep_ = kNever;
-  if (now < next_sweep_) return;
-  for (const Process& child : ProcessTable().children(::getpid())) {
-    if (child.stopped) kill_leftover(child);
-  }
-  next_sweep_ = now + kSweepInterval;
-}
-
-void Supervisor::kill_everything(Time now) {
-  give_up_at_ = std::min(give_up_at_, now + kKillPatience);
-  can_end_no_more_ = true;
-  for (const Process& process : ProcessTable().family(::getpid())) {
-    // This fails for a process that changed its user, and waiting for that one might never end.
-    if (process.pid == ::getpid() || !kill_leftover(process)) continue;
-    if (now >= give_up_at_) abandon(process.pid);
-    can_end_no_more_ = false;
-  }
-  next_kill_ = can_end_no_more_ ? kNever : now + kKillInterval;
 }
 
 }  // namespace landfall

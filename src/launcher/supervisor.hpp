@@ -4,6 +4,7 @@
 
 #include "launcher/gather_service.hpp"
 #include "launcher/keeper.hpp"
+#include "launcher/leftovers.hpp"
 #include "launcher/outcome.hpp"
 #include "launcher/process_table.hpp"
 #include "launcher/rendezvous/event_loop.hpp"
@@ -41,6 +42,8 @@ class Supervisor {
 
   /// Whether every process that the attempt started is gone, or cannot be ended.
   bool is_over() const;
+  /// Whether the launcher has been stopped, or the programs of all ranks here.
+  bool is_suspended() const;
   bool has_started_ranks() const { return started_; }
   Outcome& outcome() { return outcome_; }
   Bulletins& bulletins() { return gather_.bulletins(); }
@@ -55,7 +58,7 @@ class Supervisor {
 
   bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
   void excuse_own_pause(Time now);
-  bool awaits_writers(Time now) const;
+  void put_off_ending(Time now, Duration pause);
   void talk(Time now);
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
@@ -75,10 +78,11 @@ class Supervisor {
   /// Ends all ranks that are left after `allowance`.
   void begin_ending(Time now, Duration allowance);
   void begin_ending_mpi(Time now);
+  /// The processes to signal in order to end the rank whose first process is `pid`.
+  std::vector<pid_t> find_program(pid_t pid, const Rank& rank, const ProcessTable& table) const;
   void end_stragglers(Time now);
-  bool kill_leftover(const Process& process);
-  void end_leftovers(Time now);
-  void kill_everything(Time now);
+  /// Whether no later attempt or run does again what the ranks here have done.
+  bool has_lasting_work() const;
 
   const Launch& launch_;
   const Settings& settings_;
@@ -92,12 +96,11 @@ class Supervisor {
   Time advanced_at_;
   Spawned spawned_;
   std::map<pid_t, Rank> running_;
+  std::set<pid_t> killed_;
+  std::optional<Leftovers> leftovers_;  ///< Once the ranks are gone.
   int input_ = STDIN_FILENO;
   bool started_ = false;
-  bool can_end_no_more_ = false;
   bool failure_announced_ = false;
-  bool has_told_of_writers_ = false;
-  bool has_only_leftovers_ = false;
   bool hung_up_ = false;
   bool kills_ranks_ = false;
   Time lost_since_ = kNever;  ///< Every look since has found the job lost.
@@ -105,12 +108,10 @@ class Supervisor {
   Time next_mpi_look_;
   Time next_machine_look_;
   Time interrupted_at_ = kNever;
-  Time next_sweep_ = kNever;     ///< For ranks that cannot handle an error anyway.
-  Time end_of_grace_ = kNever;   ///< For all ranks.
-  Time next_kill_ = kNever;      ///< For every process that is left.
-  Time writers_until_ = kNever;  ///< Until then, that waits for the last checkpoint.
-  Time give_up_at_ = kNever;     ///< On those that SIGKILL does not end.
-  Time end_of_mpi_ = kNever;     ///< For ranks between MPI_Init and MPI_Finalize.
+  Time next_sweep_ = kNever;    ///< For ranks that cannot handle an error anyway.
+  Time end_of_grace_ = kNever;  ///< For all ranks.
+  Time all_awake_at_;           ///< After a suspension, which ends for one process after another.
+  Time end_of_mpi_ = kNever;    ///< For ranks between MPI_Init and MPI_Finalize.
 };
 
 }  // namespace landfall

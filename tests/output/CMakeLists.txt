@@ -1,0 +1,3 @@
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+add_restart_tests(helpers Filters Archivers Suspended)
