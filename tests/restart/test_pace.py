@@ -14,21 +14,37 @@ SAVER = BIN / "saving_rank"
 class Moves(MachinesTest):
     NODES, SPARES = 3, 1
 
-    def test_leave_a_slow_machine_at_a_checkpoint_and_use_no_restart(self):
-        for machine in range(self.NODES + self.SPARES):
-            self.boot(machine, "--max-restarts 1", SAVER, "restore", "save_until=go")
-        self.await_text("saved 1\n", self.NODES)
+    def slow_down_until(self, is_done):
         slow = [os.pidfd_open(pid) for name in ("saving_rank", "landfall-engine")
                 for pid in self.processes(name, machine=1)]
         deadline = time.monotonic() + 2 * PATIENCE
         try:
-            while "restored" not in self.launchers[3].text and time.monotonic() < deadline:
+            while not is_done() and time.monotonic() < deadline:
                 for number, seconds in ((signal.SIGSTOP, 0.08), (signal.SIGCONT, 0.02)):
                     for process in slow:
                         signal.pidfd_send_signal(process, number)
                     time.sleep(seconds)
         except ProcessLookupError:
             self.signal_all(1, signal.SIGCONT)
+
+    def test_are_not_made_if_the_script_has_an_earlier_job_with_checkpoints(self):
+        script = (f"LANDFALL_JOB=spinup {SAVER} restore save=0 && "
+                  f"LANDFALL_JOB=main exec {SAVER} restore save_until=go")
+        for machine in range(self.NODES + self.SPARES):
+            self.boot(machine, "--max-restarts 1", "sh", "-c", script)
+        self.await_text("saved 1\n", self.NODES)
+        self.slow_down_until(
+            lambda: self.launchers[1].text.partition("stays slow")[2].count("saved") >= 20)
+        (self.folder / "go").touch()
+        self.assertEqual({each.finish() for each in self.started}, {0}, self.text)
+        self.assertIn("stays slow", self.text)
+        self.assertNotIn("trying again", self.text)
+
+    def test_leave_a_slow_machine_at_a_checkpoint_and_use_no_restart(self):
+        for machine in range(self.NODES + self.SPARES):
+            self.boot(machine, "--max-restarts 1", SAVER, "restore", "save_until=go")
+        self.await_text("saved 1\n", self.NODES)
+        self.slow_down_until(lambda: "restored" in self.launchers[3].text)
         (self.folder / "go").touch()
         self.assertEqual({each.finish() for each in self.started}, {0}, self.text)
         last = re.findall(r"saved (\d+)", self.launchers[1].text)[-1]

@@ -42,6 +42,11 @@ bool AttemptAgreement::turn_away(const Status& status) {
 
 void AttemptAgreement::note_outsider(const Badge& outsider) {
   if (outsider.launcher >= launchers()) return;
+  // A machine that has begun its loop of runs again is on its way to this one.
+  const auto last = outsiders_.find(outsider.launcher);
+  if (last != outsiders_.end() && last->second.badge.run.precedes(outsider.run) &&
+      outsider.run.precedes(run_id_))
+    hold_wait();
   outsiders_[outsider.launcher] = {outsider, awake_};
   if (self_.run == 0 && outsider.has_begun()) waiting_since_ = other_run_at_.emplace(awake_);
 }

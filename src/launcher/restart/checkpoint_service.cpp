@@ -20,6 +20,7 @@ namespace {
 /// One thread frees a few GiB a second.
 constexpr std::size_t kFreeingThreads = 16;
 constexpr Duration kLookPeriod = std::chrono::milliseconds(250);
+constexpr Duration kFreeingPoll = std::chrono::milliseconds(2);
 
 /// Frees all of a file but `pieces`.
 void trim(const Fd& file, std::vector<CheckpointPiece> pieces) {
@@ -87,12 +88,18 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
   ownership_ = Ownership(plan.base);
   refusal_.clear();
   newest_ = 0;
+  jobs_with_checkpoints_.clear();
+  of_earlier_attempts_.clear();
+  for (const auto& [rank, deposit] : ledger_.deposits_of(base_.origin())) {
+    for (const HeldPiece& held : deposit) of_earlier_attempts_.insert(held.file);
+  }
   has_been_asked_for_base_ = wants_to_move_ = asked_to_move_ = have_stopped_to_move_ = false;
   ledger_.begin_attempt(launch.seat ? launch.seat->node : 0, plan.base);
 }
 
 void CheckpointService::end_attempt() {
   arriving_.clear();
+  awaiting_room_.clear();
   discard(ledger_.end_attempt());
   in_use_.clear();
   next_look_ = kNever;
@@ -112,6 +119,12 @@ void CheckpointService::trim_if(const std::function<bool(const File&)>& is_unuse
          [](const Kept& each) { trim(*each.first, each.second); });
 }
 
+void CheckpointService::inherit(const std::vector<Bequest>& bequests) {
+  ledger_.inherit(bequests);
+  trim_if(
+      [&](const File& file) { return !bequests.empty() && file == bequests.front().held.file; });
+}
+
 void CheckpointService::watch_files(const CheckpointId& origin) {
   for (const auto& [rank, deposit] : ledger_.deposits_of(origin)) {
     for (const auto& [piece, file] : deposit) {
@@ -121,7 +134,16 @@ void CheckpointService::watch_files(const CheckpointId& origin) {
   next_look_ = clock_now() + kLookPeriod;
 }
 
+Time CheckpointService::deadline() const {
+  return awaiting_room_.empty() ? next_look_ : clock_now() + kFreeingPoll;
+}
+
 void CheckpointService::advance(Time now) {
+  if (is_making_room_ && !is_freeing()) {
+    is_making_room_ = false;
+    for (const auto& [rank, socket] : std::exchange(awaiting_room_, {}))
+      answer_newest(rank, socket);
+  }
   if (now < next_look_) return;
   trim_if([&](const File& file) {
     return in_use_.contains(file) && has_no_users(*file) && in_use_.erase(file) != 0;
@@ -182,12 +204,12 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     }
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
-    const InputMark input = mark_of(rank == 0 ? input_.state().digest : InputDigest{});
-    send_packet(attached.get(),
-                pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
-                      std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
-                      wants_to_move_ ? "1" : "0", std::to_string(folder_view_)}));
-    asked_to_move_ |= wants_to_move_;
+    // A checkpoint asks this before it takes memory.
+    if (is_making_room_) {
+      awaiting_room_.emplace_back(rank, std::move(attached));
+    } else {
+      answer_newest(rank, attached);
+    }
   } else if (is_message(request, kMovingRequest, 1)) {
     have_stopped_to_move_ = true;
   } else if (is_message(request, kFolderRequest, 4)) {
@@ -208,6 +230,11 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kConfirmedRequest, 3)) {
     const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
     discard(ledger_.confirm(id));
+    // A restore leaves some pieces where they lie, beside others that are now needless.
+    if (const auto earlier = std::exchange(of_earlier_attempts_, {}); !earlier.empty()) {
+      trim_if([&](const File& file) { return earlier.contains(file); });
+      is_making_room_ = true;
+    }
     std::erase_if(surroundings_, [&](const auto& each) {
       return each.first < id && ledger_.deposits_of(each.first).empty();
     });
@@ -216,11 +243,21 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kFetchRequest, 4)) {
     require_attached();
     has_been_asked_for_base_ = true;
+    jobs_with_checkpoints_.insert(request[2]);
     answer_fetch(rank, request, attached);
   } else {
     return false;
   }
   return true;
+}
+
+void CheckpointService::answer_newest(int rank, const Fd& socket) {
+  const InputMark input = mark_of(rank == 0 ? input_.state().digest : InputDigest{});
+  send_packet(socket.get(),
+              pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
+                    std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
+                    wants_to_move_ ? "1" : "0", std::to_string(folder_view_)}));
+  asked_to_move_ |= wants_to_move_;
 }
 
 void CheckpointService::store(int rank, const Fields& request) {
@@ -237,6 +274,7 @@ void CheckpointService::store(int rank, const Fields& request) {
   surroundings_[checkpoint.origin()][rank] = request[5];
   stored_input_ =
       std::max(stored_input_, digest_in({number_in(request[6]), number_in(request[7])}));
+  jobs_with_checkpoints_.insert(request[2]);
   newest_ = std::max(newest_, id.sequence);
 }
 

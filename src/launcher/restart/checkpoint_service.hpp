@@ -38,18 +38,23 @@ class CheckpointService {
   /// Memory is freed on other threads, since it can take longer than a launcher may be silent.
   void discard(std::vector<Deposit> deposits);
   bool is_freeing();
+  /// Frees those of the pieces that it holds already.
+  void inherit(const std::vector<Bequest>& bequests);
 
   /// Frees the memory of a finished Job but its checkpoint, once no other process uses it.
   void advance(Time now);
-  Time deadline() const { return next_look_; }
+  Time deadline() const;
 
   /// A rank's command has exited with status 0.
   void note_end();
   /// False if the request is not about checkpoints.
   bool serve(int rank, const Fields& request, Fd attached);
 
-  /// Asks the ranks to stop after their next checkpoint, if their program restores it.
-  void set_wants_to_move(bool wants) { wants_to_move_ = wants && has_been_asked_for_base_; }
+  /// Asks the ranks to stop after their next checkpoint, if their program restores it. A move runs
+  /// a script from its top, where an earlier Job would find its checkpoint replaced.
+  void set_wants_to_move(bool wants) {
+    wants_to_move_ = wants && has_been_asked_for_base_ && jobs_with_checkpoints_.size() == 1;
+  }
   bool asked_to_move() const { return asked_to_move_; }
   bool have_stopped_to_move() const { return have_stopped_to_move_; }
 
@@ -68,6 +73,7 @@ class CheckpointService {
 
   void trim_if(const std::function<bool(const File&)>& is_unused);
   void watch_files(const CheckpointId& origin);
+  void answer_newest(int rank, const Fd& socket);
   void store(int rank, const Fields& request);
   std::shared_ptr<const Fd> share(Fd file);
   Ownership::Verdict judge_fetch(int rank, const Fields& request);
@@ -83,6 +89,7 @@ class CheckpointService {
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;
   bool has_been_asked_for_base_ = false;
+  std::set<std::string> jobs_with_checkpoints_;  ///< They have asked for one, or made one.
   bool wants_to_move_ = false;
   bool asked_to_move_ = false;
   bool have_stopped_to_move_ = false;
@@ -97,6 +104,9 @@ class CheckpointService {
   std::map<int, Deposit> arriving_;  ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
   std::set<std::weak_ptr<const Fd>, std::owner_less<>> in_use_;  ///< Of a finished Job.
+  std::set<std::weak_ptr<const Fd>, std::owner_less<>> of_earlier_attempts_;
+  bool is_making_room_ = false;
+  std::vector<std::pair<int, Fd>> awaiting_room_;  ///< Ranks, and the sockets for their answers.
   Time next_look_ = kNever;
   std::list<std::future<void>> freeing_;
 };

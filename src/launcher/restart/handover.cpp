@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include "base/clock.hpp"
 #include "settings/memory.hpp"
 #include "settings/units.hpp"
 
@@ -13,12 +14,16 @@ namespace {
 constexpr const char* kList = "bequests";
 /// Fields: their offset among all, and the bytes.
 constexpr const char* kBytes = "bequeathed";
-/// The heir's answer to either. Field: how many bytes it has, or kRefused.
+/// The heir's answer to either. Field: how many bytes it has, kRefused or kNotYet.
 constexpr const char* kTaken = "taken";
 constexpr std::uint64_t kRefused = UINT64_MAX;
+constexpr std::uint64_t kNotYet = kRefused - 1;
 
 constexpr std::uint64_t kChunk = 256 << 10;
-/// Statuses wait behind this much: 0.3 s at 100 Mbit/s.
+/// Statuses wait behind the bytes in flight, and a launcher whose statuses are late counts as lost.
+/// So a leaver sends only as far ahead as the heir has taken in this time, and a little more.
+constexpr Duration kLongestQueue = std::chrono::milliseconds(300);
+constexpr std::uint64_t kLeastInFlight = 16 << 10;
 constexpr std::uint64_t kMostInFlight = 4 << 20;
 
 std::uint64_t count_bytes(const std::vector<Bequest>& bequests) {
@@ -54,6 +59,7 @@ void Handover::advance() {
   for (auto each = arrivals_.begin(); each != arrivals_.end();) {
     const bool goes_on = agreement_.may_inherit_from(each->first);
     if (!goes_on) release(each->second);
+    if (goes_on && each->second.taken == kNotYet) admit(each->first);
     each = goes_on ? std::next(each) : arrivals_.erase(each);
   }
 }
@@ -69,14 +75,18 @@ void Handover::send_list(const LauncherId& heir) {
 }
 
 void Handover::send_bytes(Departure& departure) {
-  const std::uint64_t limit = departure.taken ? *departure.taken + kMostInFlight : 0;
+  if (departure.answers.empty()) return;
+  const std::uint64_t taken = departure.answers.back().second;
+  const std::uint64_t recent = taken - departure.answers.front().second;
+  const std::uint64_t limit = taken + std::min(kLeastInFlight + recent, kMostInFlight);
   std::uint64_t& sent = departure.sent;
   std::uint64_t end = 0;
   for (const Bequest& each : departure.bequests) {
     const auto& [piece, file] = each.held;
     for (end += piece.bytes; sent < std::min(end, limit);) {
       Fields fields{kBytes, std::to_string(sent)};
-      std::string& bytes = fields.emplace_back(std::min(kChunk, end - sent), '\0');
+      std::string& bytes = fields.emplace_back(
+          std::min({kChunk, end - sent, std::max(limit - sent, kLeastInFlight)}), '\0');
       const auto offset = static_cast<off_t>(piece.offset + piece.bytes - (end - sent));
       checked(::pread(file->get(), bytes.data(), bytes.size(), offset), "read a checkpoint");
       mesh_.send(departure.heir, fields);
@@ -88,7 +98,10 @@ void Handover::send_bytes(Departure& departure) {
 void Handover::take_answer(Departure& departure, const Fields& fields) {
   const std::uint64_t taken = parse_count(fields[1], 0, UINT64_MAX);
   if (taken == kRefused) return agreement_.note_answer(HeirAnswer::refuses);
-  departure.taken = taken;
+  if (taken == kNotYet) return agreement_.note_answer(HeirAnswer::has_more);
+  const Time now = clock_now();
+  departure.answers.emplace_back(now, taken);
+  while (departure.answers.front().first < now - kLongestQueue) departure.answers.pop_front();
   departure.sent = std::max(departure.sent, taken);
   const bool is_all = taken == count_bytes(departure.bequests);
   agreement_.note_answer(is_all ? HeirAnswer::has_all : HeirAnswer::has_more);
@@ -103,8 +116,21 @@ void Handover::take_list(const LauncherId& sender, std::string_view list) {
     piece.offset = std::exchange(arrival.total, arrival.total + piece.bytes);
     arrival.bequests.push_back({*label, {piece, arrival.file}});
   }
-  if (!*arrival.file || !has_room_for(arrival.total)) arrival.taken = kRefused;
+  arrival.taken = kNotYet;
   arrivals_.emplace(sender, std::move(arrival));
+  admit(sender);
+}
+
+void Handover::admit(const LauncherId& sender) {
+  Arrival& arrival = arrivals_.at(sender);
+  // The leaver has failed this attempt, so the ranks here will soon give back their memory.
+  const bool gains_room = agreement_.status().phase != LauncherPhase::idle &&
+                          agreement_.plan().has_member(sender.incarnation);
+  if (*arrival.file && has_room_for(arrival.total)) {
+    arrival.taken = 0;
+  } else if (!gains_room) {
+    arrival.taken = kRefused;
+  }
   take_bytes(sender, 0, "");
 }
 
@@ -113,7 +139,7 @@ void Handover::take_list(const LauncherId& sender, std::string_view list) {
 bool Handover::has_room_for(std::uint64_t bytes) const {
   std::uint64_t needed = bytes + 2 * count_bytes(checkpoints_.ledger().bequeath());
   for (const auto& [sender, arrival] : arrivals_) {
-    if (arrival.file) needed += 3 * arrival.total - arrival.taken;
+    if (arrival.taken < arrival.total) needed += 3 * arrival.total - arrival.taken;
   }
   rlimit file_size{};
   ::getrlimit(RLIMIT_FSIZE, &file_size);
@@ -129,11 +155,11 @@ void Handover::take_bytes(const LauncherId& sender, std::uint64_t offset, std::s
     const auto written = ::write(arrival.file->get(), bytes.data(), bytes.size());
     arrival.taken = written == std::ssize(bytes) ? offset + written : kRefused;
     if (arrival.taken == arrival.total) {
-      checkpoints_.ledger().inherit(arrival.bequests);
+      checkpoints_.inherit(arrival.bequests);
       agreement_.note_inheritance(sender, checkpoints_.ledger().holdings());
     }
   }
-  if (arrival.taken >= arrival.total) release(arrival);
+  if (arrival.taken == arrival.total || arrival.taken == kRefused) release(arrival);
   answer(sender);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/checkpoint_service.hpp"
 #include "launcher/restart/mesh.hpp"
@@ -24,7 +26,8 @@ class Handover {
     LauncherId heir;
     std::vector<Bequest> bequests;
     std::uint64_t sent = 0;
-    std::optional<std::uint64_t> taken{};  ///< Nothing until the heir has accepted the list.
+    /// The heir's recent counts of bytes. Empty until it has accepted the list.
+    std::deque<std::pair<Time, std::uint64_t>> answers{};
   };
   struct Arrival {
     std::shared_ptr<const Fd> file;  ///< Null once nothing more is wanted.
@@ -38,6 +41,7 @@ class Handover {
   void take_answer(Departure& departure, const Fields& fields);
 
   void take_list(const LauncherId& sender, std::string_view list);
+  void admit(const LauncherId& sender);
   bool has_room_for(std::uint64_t bytes) const;
   void take_bytes(const LauncherId& sender, std::uint64_t offset, std::string_view bytes);
   void answer(const LauncherId& sender);

@@ -60,7 +60,16 @@ std::vector<Bequest> Ledger::bequeath() const {
 }
 
 void Ledger::inherit(const std::vector<Bequest>& bequests) {
+  std::set<std::pair<CheckpointId, std::int64_t>> had;
+  for (const auto& [key, entry] : entries_) {
+    for (const auto& [maker, deposit] : entry.by_rank) {
+      // What only some ranks have stored is about to be given up.
+      if (key.second && !is_whole(entry)) break;
+      for (const HeldPiece& held : deposit) had.emplace(entry.origin, held.piece.rank);
+    }
+  }
   for (const auto& [label, held] : bequests) {
+    if (had.contains({label.origin, held.piece.rank})) continue;
     const Entry empty{label.origin, label.place, {}};
     Entry& entry = entries_.try_emplace({label.origin, false}, empty).first->second;
     entry.by_rank[label.maker].push_back(held);

@@ -38,6 +38,7 @@ class Ledger {
   std::vector<Deposit> end_attempt();
   /// One copy of each piece.
   std::vector<Bequest> bequeath() const;
+  /// Takes the pieces that it lacks.
   void inherit(const std::vector<Bequest>& bequests);
 
   /// The newest checkpoint that all of the current attempt's ranks stored, or else its base.

@@ -211,6 +211,23 @@ TEST(Shutdowns, LetNoMemberBeginAfreshOnceASpareThatMetALeaverHasGivenUp) {
   EXPECT_TRUE(job.launchers.back().status().has_given_up());
 }
 
+TEST(Loops, ThatCatchUpAreAwaitedBeyondTheTimeout) {
+  Job job(5, false, 3, 0, {}, RunId{"run.50"});
+  job.paused = 1;
+  for (const int rank : {0, 2}) {
+    job.launchers[rank].note_dead(job.launchers[1].status().id());
+    job.fail(rank);
+  }
+  for (int count = 1; count < 40; ++count) {
+    for (const int rank : {0, 2})
+      job.launchers[rank].note_outsider({RunId{"run." + std::to_string(count)}, 1});
+    job.run_for(3s);
+  }
+  EXPECT_EQ(job.phase(0), LauncherPhase::idle);
+  job.run_for(job.rules.patience + 5s);
+  EXPECT_TRUE(job.launchers[0].status().has_given_up()) << "the loop has stopped";
+}
+
 /// The disk has a checkpoint, but no launcher that is left was in the last attempt.
 TEST(KnownIssues, ASpareThatOutlivesAllMembersKeepsTheJobFromItsDisk) {
   Job job(5);

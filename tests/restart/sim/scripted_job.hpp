@@ -11,16 +11,16 @@ using namespace std::chrono_literals;
 /// Launchers whose statuses arrive at once or never.
 struct Job {
   explicit Job(int max_restarts, bool vouches = false, int places = 3, int spares = 1,
-               Duration step_timeout = {})
-      : rules{places, spares, max_restarts, 3s, 60s} {
+               Duration step_timeout = {}, RunId id = {"run"})
+      : rules{places, spares, max_restarts, 3s, 60s}, run_id(std::move(id)) {
     rules.step_timeout = step_timeout;
     for (int rank = 0; rank < places + spares; ++rank) boot(rank, vouches);
     run_for(10s);
   }
 
   void boot(int rank, bool vouches = false) {
-    launchers.emplace_back(rules, Credentials{rank, launchers.size() + 1, {}, vouches},
-                           RunId{"run"}, now);
+    launchers.emplace_back(rules, Credentials{rank, launchers.size() + 1, {}, vouches}, run_id,
+                           now);
   }
 
   void run_for(Duration time) {
@@ -48,6 +48,7 @@ struct Job {
   LauncherPhase phase(int launcher) const { return launchers[launcher].status().phase; }
 
   AttemptRules rules;
+  RunId run_id;
   std::vector<AttemptAgreement> launchers;
   std::function<bool(const Status&, int)> is_lost = [](const Status&, int) { return false; };
   Time now;

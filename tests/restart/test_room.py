@@ -1,0 +1,92 @@
+"""What launchers hold of a checkpoint, and hand on, fits their memory and their links."""
+
+import contextlib
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
+from harness import BIN, wait_for
+from machines import main_in_a_sandbox
+from test_shutdowns import ShutdownsTest
+
+WORDS = 350_000
+PIECE = 8 * WORDS
+
+
+class RoomTest(ShutdownsTest):
+    def held(self, machine):
+        """The bytes in each memory file of that launcher, by inode."""
+        keeper, = self.processes("landfall-keeper", machine=machine)
+        files = {}
+        for path in Path(f"/proc/{keeper}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if re.search("memfd:(?!.*board)", os.readlink(path)):
+                    status = path.stat()
+                    files[status.st_ino] = status.st_blocks * 512
+        return files
+
+
+class BusyHeirs(RoomTest):
+    NODES, SPARES = 4, 0
+
+    def test_count_the_memory_that_their_ranks_are_about_to_free(self):
+        memory = self.folder / "meminfo"
+        plenty = Path("/proc/meminfo").read_text()
+        memory.write_text(plenty)
+        subprocess.run(["mount", "--bind", memory, "/proc/meminfo"], check=True)
+        line = ("--max-restarts 2 --grace 1min", BIN / "saving_rank", f"resize={WORDS}", "restore",
+                "save=1#0", "await_file=free@0", "await_file=free@3", "await_error#0")
+        for machine in range(self.NODES):
+            self.boot(machine, *line)
+        self.await_text("saved 1", self.NODES)
+        with open(memory, "r+b", buffering=0) as file:  # A reader must never find it empty.
+            none = re.sub(r"(?<=MemAvailable:) *\d+", lambda old: "1".rjust(len(old[0])), plenty)
+            os.pwrite(file.fileno(), none.encode(), 0)
+            self.tell_to_end(1, 2)
+            wait_for(lambda: len(self.processes("saving_rank")) <= 2, "the leavers' ranks' end")
+            time.sleep(2)  # For the heirs to be asked.
+            os.pwrite(file.fileno(), plenty.encode(), 0)
+        (self.folder / "free").touch()
+        self.await_exits(1, 2)
+        for machine in (1, 2):
+            self.boot(machine, *line)
+        self.all_restore()
+
+
+class SoleHeirs(RoomTest):
+    NODES, SPARES = 3, 1
+
+    def test_get_one_copy_of_each_piece_through_slow_links(self):
+        self.start_job(words=WORDS)
+        members = range(self.NODES)
+        for machine in members:
+            self.throttle(machine, "4mbit")
+        self.tell_to_end(*members)
+        self.await_exits(*members)
+        self.assertEqual(self.text.count("has taken over"), self.NODES, self.text)
+        wait_for(lambda: sum(self.held(3).values()) < 3.5 * PIECE, "second copies to be freed")
+        for machine in members:
+            self.throttle(machine, "10gbit")
+            self.boot(machine, *self.line)
+        self.all_restore()
+
+
+class Survivors(RoomTest):
+    NODES, SPARES = 4, 1
+
+    def test_free_the_copies_that_a_restore_has_put_elsewhere(self):
+        self.start_job(words=WORDS)
+        rest = (0, 2, 3)
+        old = {file for machine in rest for file in self.held(machine)}
+        self.kill(1)
+        self.await_text("restored 1 whole", self.NODES)
+        # The spare has another place in the ring, so only two pieces stay where they lie.
+        wait_for(lambda: sum(size for machine in rest for file, size in self.held(machine).items()
+                             if file in old) < 2.5 * PIECE, "old copies to be freed")
+        self.all_restore()
+
+
+if __name__ == "__main__":
+    main_in_a_sandbox()
