@@ -59,6 +59,7 @@ add_launch_tests(rendezvous CLASSES Meeting Suspensions Outsiders Losses Endings
 add_launch_tests(hosts CLASSES Lists Starts Streams Signals Losses Silences)
 add_launch_tests(hosts CLASSES Pauses Ssh LABELS no-sanitizer)
 add_launch_tests(rendezvous CLASSES Names LABELS no-sanitizer)
+add_launch_tests(mpi_names CLASSES Names LABELS no-sanitizer)
 add_launch_tests(other_users CLASSES SharedPlaces LABELS no-sanitizer)
 add_launch_tests(whole_jobs CLASSES Starts Refusals EarlyReturn Faults)
 add_launch_tests(silence CLASSES Suspension DeadEngine)

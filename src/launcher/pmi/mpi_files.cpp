@@ -13,6 +13,9 @@
 namespace landfall {
 namespace {
 
+/// A link in the folder, whose text is the pattern of MPICH's files.
+constexpr const char* kMpichLink = "/mpich-files";
+
 std::uint32_t fnv1a(std::string_view text) {
   std::uint32_t hash = 2166136261U;
   for (const char letter : text) hash = (hash ^ static_cast<unsigned char>(letter)) * 16777619U;
@@ -20,10 +23,10 @@ std::uint32_t fnv1a(std::string_view text) {
 }
 
 void remove_files(const std::string& folder) {
-  for (const std::string& file :
-       find_own_files(fmt::format("/dev/shm/mpich_*_{:x}_*", fnv1a(folder))))
-    ::unlink(file.c_str());
   std::error_code ignored;
+  for (const std::string& file :
+       find_own_files(std::filesystem::read_symlink(folder + kMpichLink, ignored)))
+    ::unlink(file.c_str());
   std::filesystem::remove_all(folder, ignored);
 }
 
@@ -59,6 +62,11 @@ Fd create_mpi_folder(const std::string& folder) {
   Fd locked = lock(draft);
   checked(::rename(draft.c_str(), folder.c_str()), "create " + folder);
   return locked;
+}
+
+void note_mpich_files(const std::string& folder, std::string_view store_name, int node) {
+  std::filesystem::create_symlink(fmt::format("/dev/shm/mpich_*_{:x}_{}", fnv1a(store_name), node),
+                                  folder + kMpichLink);
 }
 
 }  // namespace landfall

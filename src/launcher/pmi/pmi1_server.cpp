@@ -5,7 +5,9 @@
 #include <array>
 
 #include "bootstrap/pmi_line.hpp"
+#include "launcher/pmi/mpi_files.hpp"
 #include "launcher/pmi/own_user.hpp"
+#include "launcher/rendezvous/rendezvous.hpp"
 
 namespace landfall {
 namespace {
@@ -31,8 +33,8 @@ void Pmi1Server::Client::say(const std::string& command) const {
   ::send(socket.get(), line.data(), line.size(), MSG_NOSIGNAL);
 }
 
-Pmi1Server::Pmi1Server(const ServedJob& job, int listener, std::string store_name)
-    : job_(job), listener_(listener), store_name_(std::move(store_name)) {
+Pmi1Server::Pmi1Server(const ServedJob& job, int listener, std::string folder)
+    : job_(job), listener_(listener), folder_(std::move(folder)) {
   // Without this key MPICH compares the ranks' host names.
   if (std::string mapping = describe_mapping(job); mapping.size() <= kLongestMapping)
     store_["PMI_process_mapping"] = std::move(mapping);
@@ -81,7 +83,7 @@ bool Pmi1Server::obey(Client& client, std::string_view line) {
   } else if (command == "get_universe_size") {
     client.say(fmt::format("universe_size size={}", job_.ranks()));
   } else if (command == "get_my_kvsname") {
-    client.say("my_kvsname kvsname=" + store_name_);
+    tell_store_name(client);
   } else if (command == "put") {
     const std::string key = pmi_field(line, "key");
     store_[key] = pmi_field(line, "value");
@@ -109,6 +111,17 @@ bool Pmi1Server::obey(Client& client, std::string_view line) {
   return true;
 }
 
+/// MPICH 5 takes ranks whose stores differ in name for different jobs, so node 0 draws it for all.
+void Pmi1Server::tell_store_name(const Client& asker) {
+  if (!store_name_.empty()) return asker.say("my_kvsname kvsname=" + store_name_);
+  if (++awaiting_name_ < job_.size_of(job_.own_node())) return;
+  const auto names = job_.fence(draw_ticket());
+  if (!names) return;
+  store_name_ = "landfall-" + names->front();
+  note_mpich_files(folder_, store_name_, job_.own_node());
+  tell_all("my_kvsname kvsname=" + store_name_);
+}
+
 void Pmi1Server::enter_barrier() {
   if (++in_barrier_ < job_.size_of(job_.own_node())) return;
   in_barrier_ = 0;
@@ -119,8 +132,12 @@ void Pmi1Server::enter_barrier() {
     for (std::size_t key = 0; key + 1 < words.size(); key += 2)
       store_[words[key]] = std::move(words[key + 1]);
   }
+  tell_all("barrier_out");
+}
+
+void Pmi1Server::tell_all(const std::string& command) const {
   for (const auto& [socket, client] : clients_) {
-    if (client.rank >= 0) client.say("barrier_out");
+    if (client.rank >= 0) client.say(command);
   }
 }
 

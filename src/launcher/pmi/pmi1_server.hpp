@@ -13,7 +13,7 @@ namespace landfall {
 /// keys and values, and a barrier that shows each node's keys to all.
 class Pmi1Server {
  public:
-  Pmi1Server(const ServedJob& job, int listener, std::string store_name);
+  Pmi1Server(const ServedJob& job, int listener, std::string folder);
 
   std::vector<pollfd> sockets() const;
   /// One of sockets() is readable. The last rank's barrier blocks until all nodes have come.
@@ -31,10 +31,14 @@ class Pmi1Server {
   /// These return whether the client stays.
   bool read_from(Client& client);
   bool obey(Client& client, std::string_view line);
+  void tell_store_name(const Client& asker);
   void enter_barrier();
+  void tell_all(const std::string& command) const;
 
   const ServedJob& job_;
   int listener_;
+  std::string folder_;
+  int awaiting_name_ = 0;
   std::string store_name_;
   std::unordered_map<int, Client> clients_;  ///< By socket.
   std::unordered_map<std::string, std::string> store_;

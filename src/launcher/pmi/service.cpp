@@ -22,10 +22,8 @@ namespace {
 
 std::string name_job(const Launch& launch, int restarts, const std::string& folder) {
   if (!launch.seat) return fmt::format("{}{:x}", kPmiJobPrefix, hash_text(folder, restarts));
-  // Machines may know the rendezvous host by different names.
-  const std::string& rendezvous = launch.seat->rendezvous;
-  const std::string run = launch.seat->run.text + rendezvous.substr(rendezvous.rfind(':'));
-  return fmt::format("{}{:x}", kPmiJobPrefix, hash_text(run, restarts));
+  // Not the rendezvous, which machines may know by different names and ports.
+  return fmt::format("{}{:x}", kPmiJobPrefix, hash_text(launch.seat->run.text, restarts));
 }
 
 /// To MPI, all ranks of a launcher are one node.
