@@ -10,6 +10,6 @@
 
 **A first try** failed at seed 38 of that new campaign: a late node wrote its part of the older one after node 0 had removed it. So a node now looks before it writes, and node 0 goes on removing while it waits.
 
-**Cost.** Up to 2 s more at such an end, if a node is lost too. Without node 0 nothing is removed, so the parts of an abandoned checkpoint then keep their room.
+**Cost.** Up to 2 s more at such an end, if a node is lost too. See also [the loss of node 0](lost-node-0-leaves-no-room-for-last-checkpoint.md).
 
 **Test.** `restart.disk.tight_simulator`.

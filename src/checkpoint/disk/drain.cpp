@@ -22,6 +22,14 @@ constexpr const char* kCannotFollow = "cannot follow the other nodes";
 
 bool may_pass(const DiskError& error) { return error.is_lack_of_room() || error.number == EIO; }
 
+bool finds_room(const std::function<void()>& work) try {
+  work();
+  return true;
+} catch (const DiskError& error) {
+  if (!error.is_lack_of_room()) throw;
+  return false;
+}
+
 }  // namespace
 
 bool Drain::guarded(const std::string& failure, const std::function<void()>& work,
@@ -148,6 +156,10 @@ void Drain::count_restored() {
       last_but_one_ = std::max(last_but_one_, older->first);
     }
     restored_.reset();
+    // A lost node may have left half a part beside the one that its stand-in wrote.
+    for (const Key& key : {last_, last_but_one_}) {
+      if (tenancy_.is_held() && key < tenancy_.key_of(0)) scribe_.remove_drafts(key);
+    }
   });
 }
 
@@ -217,13 +229,13 @@ void Drain::write(const Orders& orders, std::uint64_t sequence, int part) {
     guarded(
         fmt::format("the checkpoint of step {} does not reach the disk", snapshot.step),
         [&] {
-          with_room(sequence, [&] {
+          with_room(sequence, part, [&] {
             is_dropped =
                 !scribe_.write_part(snapshot, part, [&] { return host_.orders().wants(sequence); });
           });
           if (!is_dropped) awaited_[sequence] = snapshot.step;
           excused_ = 0;
-          has_waited_in_vain_ = false;
+          has_waited_in_vain_ &= orders.is_closing;
         },
         sequence);
     if (is_dropped) return;
@@ -233,24 +245,36 @@ void Drain::write(const Orders& orders, std::uint64_t sequence, int part) {
   host_.show(status_);
 }
 
-void Drain::with_room(std::uint64_t sequence, const std::function<void()>& work) {
-  try {
-    return work();
-  } catch (const DiskError& error) {
-    if (!error.is_lack_of_room()) throw;
-  }
+void Drain::with_room(std::uint64_t sequence, int part, const std::function<void()>& work) {
+  if (finds_room(work)) return;
   if (node_ == 0) {
     look();
     tidy_again();
-  } else if (!has_waited_in_vain_) {
-    Duration waited{};
-    for (; waited < kLongestRemoval && host_.orders().wants(sequence) &&
-           scribe_.has_surplus(sequence);
-         waited += look_period())
-      tenancy_.folder().storage().sleep(look_period());
+  }
+  const auto is_room_held = [&] {
+    return host_.orders().wants(sequence) &&
+           ((node_ != 0 && scribe_.has_surplus(sequence)) ||
+            (part != node_ && scribe_.has_open_draft(sequence, part)));
+  };
+  for (Duration waited{}; !has_waited_in_vain_ && is_room_held();) {
+    tenancy_.folder().storage().sleep(look_period());
+    waited += look_period();
     has_waited_in_vain_ = waited >= kLongestRemoval;
   }
+  if (has_waited_in_vain_ && host_.orders().is_closing) {
+    remove_for_lost_nodes(sequence, part);
+    if (finds_room(work)) return;
+    tenancy_.folder().storage().sleep(kQuiet);  // A node and its stand-in may both have waited.
+  }
   work();
+}
+
+void Drain::remove_for_lost_nodes(std::uint64_t sequence, int part) {
+  if (part != node_) scribe_.remove_drafts(tenancy_.key_of(sequence), part);
+  if (node_ == 0) return;
+  if (const auto newest = find_sound(tenancy_.key_of(sequence)))
+    note_restored(newest->first, newest->second.step);
+  tell_of(scribe_.remove_before(last_but_one_, tenancy_.key_of(oldest_wanted_), {}));
 }
 
 void Drain::seal(std::uint64_t sequence, std::optional<std::uint64_t> step) {
@@ -361,7 +385,7 @@ bool Drain::skips(std::uint64_t sequence) {
   return true;
 }
 
-void Drain::await_others(const Snapshot& snapshot, Duration longest_sync) {
+void Drain::await_others(const Snapshot& snapshot, Duration quiet, Duration longest_sync) {
   const std::uint64_t sequence = snapshot.sequence;
   std::optional<std::pair<bool, std::uint64_t>> before;
   Duration unchanged{};
@@ -377,7 +401,7 @@ void Drain::await_others(const Snapshot& snapshot, Duration longest_sync) {
         const std::pair now(has_surplus, scribe_.fingerprint(sequence, snapshot));
         unchanged = std::exchange(before, now) == now ? unchanged + waited : Duration();
         goes_on =
-            unchanged < kQuiet || (unchanged < longest_sync && scribe_.has_open_draft(sequence));
+            unchanged < quiet || (unchanged < longest_sync && scribe_.has_open_draft(sequence));
       };
       guarded(kCannotFollow, follow, sequence);
       if (!goes_on) return look();
@@ -391,7 +415,7 @@ void Drain::finish(const Orders& orders, std::uint64_t sequence) {
   const Snapshot& snapshot = *orders.held.at(sequence);
   if (skips(sequence)) return;
   flush(sequence);
-  await_others(snapshot);
+  await_others(snapshot, kQuiet);
   for (const auto& part : snapshot.parts) {
     bool is_there = true;
     if (!awaited_.contains(sequence)) break;
@@ -399,8 +423,13 @@ void Drain::finish(const Orders& orders, std::uint64_t sequence) {
         kCannotFollow, [&] { is_there = scribe_.has_part(sequence, part.first); }, sequence);
     if (!is_there) write(orders, sequence, part.first);
   }
-  // Neither the next job nor the next checkpoint may begin while another node is still writing.
-  if (node_ == 0 || orders.held.contains(sequence + 1)) await_others(snapshot, kLongestSync);
+  if (orders.held.contains(sequence + 1)) {
+    // The next one must not take the room for which a stand-in may be waiting.
+    await_others(snapshot, kLongestRemoval + 5 * kQuiet);
+  } else if (node_ == 0) {
+    // The next job must not claim the folder while another node still stands in for a lost one.
+    await_others(snapshot, 2 * kQuiet, kLongestSync);
+  }
 }
 
 void Drain::close() {

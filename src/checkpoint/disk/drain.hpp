@@ -94,7 +94,10 @@ class Drain {
   std::optional<std::pair<Key, Record>> find_sound(const Key& limit);
   void write(const Orders& orders, std::uint64_t sequence, int part);
   /// Runs `work` a second time if the disk is full, once node 0 has removed what it can.
-  void with_room(std::uint64_t sequence, const std::function<void()>& work);
+  void with_room(std::uint64_t sequence, int part, const std::function<void()>& work);
+  /// At the end, frees the room that the owner of `part` has taken, or that node 0 should have
+  /// freed.
+  void remove_for_lost_nodes(std::uint64_t sequence, int part);
   void look();
   /// Counts it, if all its parts are there.
   void seal(std::uint64_t sequence, std::optional<std::uint64_t> step);
@@ -110,9 +113,9 @@ class Drain {
   bool skips(std::uint64_t sequence);
   /// Writes this node's part, and those of its second copies that no other node does.
   void finish(const Orders& orders, std::uint64_t sequence);
-  /// Returns once that one is on disk, or its fingerprint has stopped changing. With a draft among
-  /// its files, that must last for `longest_sync` too.
-  void await_others(const Snapshot& snapshot, Duration longest_sync = {});
+  /// Returns once that one is on disk, or its fingerprint has not changed for `quiet`. With a draft
+  /// among its files, that must last for `longest_sync` too.
+  void await_others(const Snapshot& snapshot, Duration quiet, Duration longest_sync = {});
 
   Host& host_;
   Tenancy& tenancy_;

@@ -23,6 +23,7 @@ constexpr Duration kReadOfAPart = 20ms;
 constexpr Duration kBetweenListings = 5ms;
 
 constexpr const char* kPassedOverFile = "passed-over";
+constexpr const char* kAbandonedFile = "abandoned";
 
 std::string name_part(int part) { return fmt::format("part-{}", part); }
 
@@ -54,7 +55,7 @@ bool is_discarded(const std::string& name) {
 
 bool belongs_to_checkpoint(const std::string& name) {
   return matches(name, "part-+(#)") || name == kRecordFile || name == kWasWholeFile ||
-         name == kPassedOverFile || is_draft(name) || is_probe(name);
+         name == kPassedOverFile || name == kAbandonedFile || is_draft(name) || is_probe(name);
 }
 
 bool has_draft_of(const std::string& file, const std::vector<std::string>& names) {
@@ -208,7 +209,7 @@ bool Scribe::seal(std::uint64_t sequence) {
   for (const Path& each : {home, folder_.path()}) storage_.sync_folder(each);
   // A job that claims the folder after this look is sure to find the record.
   tenancy_.check();
-  return true;
+  return node_ != 0 || (!exists(home / kAbandonedFile) && exists(home / kRecordFile));
 }
 
 void Scribe::mark_whole(const Key& key) {
@@ -242,13 +243,22 @@ bool Scribe::is_overtaken(std::uint64_t sequence) const {
   return false;
 }
 
-bool Scribe::has_open_draft(std::uint64_t sequence) const {
+bool Scribe::has_open_draft(std::uint64_t sequence, std::optional<int> only) const {
   const auto names = storage_.list(folder_.path_of(tenancy_.key_of(sequence)));
   for (int part = 0; part < nodes_; ++part) {
+    if (part != only.value_or(part)) continue;
     if (!std::ranges::binary_search(names, name_part(part)) && has_draft_of(name_part(part), names))
       return true;
   }
   return false;
+}
+
+void Scribe::remove_drafts(const Key& key, std::optional<int> only) {
+  const Path home = folder_.path_of(key);
+  for (const std::string& name : storage_.list(home)) {
+    if (is_draft(name) && (!only || name.starts_with(drafts_of(name_part(*only)))))
+      storage_.remove(home / name);
+  }
 }
 
 bool Scribe::has_surplus(std::uint64_t sequence) const {
@@ -294,6 +304,7 @@ Scribe::Leftovers Scribe::remove_before(const Key& sealed, const Key& unsealed,
     const Path home = folder_.path_of(key);
     const auto is_incomplete = [&] {
       if (folder_.is_sealed(key)) return false;
+      if (node_ != 0) storage_.create(home / kAbandonedFile);
       refresh(home);
       return !exists(home / kRecordFile);
     };
@@ -301,7 +312,7 @@ Scribe::Leftovers Scribe::remove_before(const Key& sealed, const Key& unsealed,
       if (key < sealed || damaged.contains(key) || (key < unsealed && is_incomplete()))
         unwanted.push_back(home);
     } catch (const DiskError& error) {
-      leftovers.emplace(home, error);
+      if (error.number != ENOENT) leftovers.emplace(home, error);
     }
   }
   for (const std::uint64_t number : folder_.claims()) {

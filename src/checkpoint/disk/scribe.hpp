@@ -42,8 +42,9 @@ class Scribe {
   bool seal(std::uint64_t sequence);
   /// Whether a node has skipped that one for the next, which it therefore has seen confirmed.
   bool is_overtaken(std::uint64_t sequence) const;
-  /// Whether some node has begun a file that is still missing.
-  bool has_open_draft(std::uint64_t sequence) const;
+  /// Whether some node has begun that part, or any, and it is still missing.
+  bool has_open_draft(std::uint64_t sequence, std::optional<int> only = {}) const;
+  void remove_drafts(const Key& key, std::optional<int> only = {});
   /// Whether more than two checkpoints before this one still take room.
   bool has_surplus(std::uint64_t sequence) const;
   /// Changes when a file of that checkpoint comes or goes, and as long as one of the parts in
@@ -57,8 +58,9 @@ class Scribe {
   /// A probe for the listing's sake alone.
   void refresh(const Path& folder);
 
-  // Only node 0 removes, and only its word makes a checkpoint count as on disk. So one that another
-  // node seals just as it is removed was never promised.
+  // Only node 0's word makes a checkpoint count as on disk. So one that another node seals just as
+  // node 0 removes it was never promised. Any other node marks it as abandoned before it looks for
+  // the record, and node 0 looks for that mark after the record, so one of them sees the other.
 
   /// Lets a later job tell the loss of this checkpoint from a write that was cut short.
   void mark_whole(const Key& key);

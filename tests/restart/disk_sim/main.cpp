@@ -266,8 +266,7 @@ void direct(World& world, std::deque<Job>& jobs) {
   };
   for (std::uint64_t number = 1; number <= kJobs; ++number) {
     End end = number == kJobs ? End::finish : static_cast<End>(world.random.next() % 4);
-    // Without node 0 nothing is removed, and two jobs at once need more room than one.
-    if (world.tight_nodes != 0 && (end == End::lost_node || end == End::pause)) end = End::sigterm;
+    if (world.tight_nodes != 0 && end == End::pause) end = End::sigterm;  // Two jobs need more.
     const Job& job = jobs.emplace_back(world, number, end);
     await([&] { return job.has_ended(); });
     world.trace(fmt::format("job {} ends in way {} with step {} confirmed", number,
