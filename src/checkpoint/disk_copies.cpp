@@ -36,13 +36,13 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
     job.world().barrier();
   };
   or_give_up([&] {
-    line_.emplace(job, memory.file(), hash_of(registration.id(), job.node()),
-                  is_first_on_node_ ? arguments : Fields(), disk::patience_of(settings_));
+    line_.emplace(job, memory.file(), hash_of(registration.id(), job.node()), arguments,
+                  is_first_on_node_, disk::patience_of(settings_));
   });
   or_give_up([&] {
     if (!is_first_on_node_) line_->connect();
   });
-  if (!registration.has_launcher()) line_->outlast_sigterm();
+  if (!registration.has_launcher()) line_->end_at_exit();
 }
 
 bool DiskCopies::on_any_rank(bool holds) const {
@@ -66,34 +66,53 @@ std::string DiskCopies::describe_stall(Duration waited) const {
 }
 
 void DiskCopies::open(Purpose purpose) {
-  if (is_open_) return;
+  if (is_open_) {
+    if (is_checked_) return;
+    // The disk was full or slow when the job began.
+    awaits_claim_ = on_any_rank(job_.rank() == 0 && line_->owes_answer());
+    if (on_any_rank(job_.rank() == 0 && line_->status().has_claim)) check_nodes(false);
+    return;
+  }
   // Node 0 may be a spare.
   view_ = job_.world().allreduce(holder_.numbers().folder_view, Reduction::max);
   bool is_claimed = false;
   together_([&] { is_claimed = job_.rank() == 0 && claim(purpose); });
-  is_claimed_ = on_any_rank(is_claimed);
+  awaits_claim_ = on_any_rank(job_.rank() == 0 && line_->owes_answer());
   holder_.note_folder(job_.world().allreduce(view_, Reduction::max));
-  if (is_claimed_) {
-    together_([&] {
-      if (!is_first_on_node_ || job_.node() == 0) return;
-      const WriterLine::Answer found = line_->ask(disk::kFind, {}, settings_.silence);
-      if (found.kind != disk::kAnswer || found.is_yes()) return;
-      refuse(Code::invalid_argument,
-             fmt::format("{} on node {} is not the folder that node 0 has. It must lie on a file "
-                         "system that all nodes share",
-                         registration_.checkpoint_dir(), job_.node()));
-    });
-  }
+  if (on_any_rank(is_claimed)) check_nodes(purpose != Purpose::resume_from_memory);
   is_open_ = true;
+}
+
+void DiskCopies::check_nodes(bool may_refuse) {
+  const bool asks = is_first_on_node_ && job_.node() != 0 && !line_->status().has_claim;
+  WriterLine::Answer found;
+  if (asks && !line_->owes_answer()) found = line_->ask(disk::kFind, {}, settings_.silence);
+  std::string problem;
+  if (found.kind == disk::kFailed) {
+    problem = found.values.at(0);
+  } else if (found.kind == disk::kAnswer && !found.is_yes() && found.values.at(1) == "1") {
+    problem = fmt::format(
+        "{} on node {} is not the folder that node 0 has. It must lie on a file "
+        "system that all nodes share",
+        registration_.checkpoint_dir(), job_.node());
+  }
+  together_([&] {
+    if (may_refuse && !problem.empty()) refuse(Code::invalid_argument, problem);
+  });
+  const int first =
+      job_.world().allreduce(problem.empty() ? job_.size() : job_.rank(), Reduction::min);
+  if (first == job_.rank()) log_line("checkpoints cannot go to disk: {}", problem);
+  if (first < job_.size() && job_.rank() == 0) line_->tell({disk::kUnshared});
+  is_checked_ = first < job_.size() || !on_any_rank(asks && !found.is_yes());
+  awaits_claim_ = false;
 }
 
 bool DiskCopies::claim(Purpose purpose) {
   const disk::Identity self = registration_.identity();
   const LauncherNumbers numbers = holder_.numbers();
   // Only a job that needs the disk's checkpoint has to wait for a disk that stalls.
-  const Duration patience = purpose == Purpose::load   ? settings_.startup_timeout
-                            : purpose == Purpose::save ? settings_.silence
-                                                       : Duration();
+  const Duration patience =
+      purpose == Purpose::load ? settings_.startup_timeout : settings_.silence;
   const WriterLine::Answer answer =
       line_->ask(disk::kOpen,
                  fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program,
@@ -104,6 +123,10 @@ bool DiskCopies::claim(Purpose purpose) {
     give_up(describe_stall(patience) + " (--startup-timeout)");
   if (answer.kind == disk::kAnswer) view_ = number_at(answer.values, 1);
   if (answer.kind.empty() || answer.kind == disk::kAnswer) return answer.is_yes();
+  if (purpose == Purpose::resume_from_memory) {  // An error would lose what is in memory.
+    log_line("checkpoints cannot go to disk: {}", answer.values.at(0));
+    return false;
+  }
   refuse(answer.kind == disk::kRefused ? Code::mismatch : Code::invalid_argument,
          answer.values.at(0));
 }
@@ -174,7 +197,8 @@ std::optional<HeldPiece> DiskCopies::load_piece(const Fields& key, std::uint64_t
 }
 
 void DiskCopies::send_orders() {
-  if (is_first_on_node_) line_->tell(fields_of(disk::kOrders, target_, confirmed_));
+  const Duration wait = awaits_claim_ ? disk::patience_of(settings_) : Duration();
+  if (is_first_on_node_) line_->tell(fields_of(disk::kOrders, target_, confirmed_, wait.count()));
 }
 
 void DiskCopies::vacate(Area& own, std::uint64_t sequence) {
@@ -195,7 +219,9 @@ void DiskCopies::vacate(Area& own, std::uint64_t sequence) {
 }
 
 void DiskCopies::store(std::uint64_t sequence, const Offer& checkpoint) {
+  line_->keep_only(confirmed_);
   if (!loaded_) line_->store(sequence, checkpoint.step, checkpoint.pieces);
+  stored_step_ = checkpoint.step;
 }
 
 void DiskCopies::forget_loaded() {
@@ -206,11 +232,18 @@ void DiskCopies::confirm(std::uint64_t sequence) {
   if (loaded_) return forget_loaded();
   confirmed_ = sequence;
   if (target_ == 0) target_ = sequence;
+  line_->keep_only(confirmed_);
   send_orders();
+  // mpirun and srun kill the ranks within a second of a failure, and the writers end with them.
+  if (registration_.has_launcher()) return;
+  // A disk that stalls holds up only one checkpoint.
+  is_stalled_ = is_stalled_ && line_->owes_answer();
+  if (!on_any_rank(is_stalled_)) wait({stored_step_, {}});
 }
 
 std::optional<std::uint64_t> DiskCopies::step_on_disk() {
-  const auto step = job_.rank() == 0 ? line_->status().step_on_disk : std::nullopt;
+  const disk::Drain::Status status = line_->status();  // A new writer needs every rank's pieces.
+  const auto step = job_.rank() == 0 ? status.step_on_disk : std::nullopt;
   std::array<std::uint64_t, 2> known{step.has_value(), step.value_or(0)};
   job_.world().allreduce(known, Reduction::max);
   return known[0] != 0 ? std::optional(known[1]) : std::nullopt;
@@ -218,24 +251,37 @@ std::optional<std::uint64_t> DiskCopies::step_on_disk() {
 
 bool DiskCopies::wait(const Offer& last) {
   if (confirmed_ == 0) return step_on_disk() == last.step;  // It came from there.
-  // A writer that has been replaced, or was paused, may lack it.
-  store(confirmed_, last);
-  job_.world().barrier();
   target_ = confirmed_;
-  send_orders();
+  for (std::uint64_t tries = 0; tries <= WriterLine::kMostLosses; ++tries) {
+    const std::uint64_t losses = line_->losses();
+    if (flush(last.step)) return true;
+    if (!on_any_rank(line_->losses() != losses)) return false;
+  }
+  if (job_.rank() == 0)
+    log_line("the checkpoint of step {} is not on disk: a writer keeps ending", last.step);
+  return false;
+}
+
+bool DiskCopies::flush(std::uint64_t step) {
   const Duration patience = disk::patience_of(settings_);
+  const auto tell_of_stall = [&] {
+    log_line("the checkpoint of step {} is not on disk: {}", step, describe_stall(patience));
+  };
   const auto fails = [&](const char* question) {
     const WriterLine::Answer answer = line_->ask(question, fields_of(confirmed_), patience);
-    if (answer.kind.empty()) {
-      log_line("the checkpoint of step {} is not on disk: {}", last.step, describe_stall(patience));
-    }
+    is_stalled_ = answer.kind.empty();
+    if (is_stalled_) tell_of_stall();
     return !answer.is_yes();
   };
+  const bool is_delivered = line_->deliver(patience);
+  if (!is_delivered) tell_of_stall();
+  if (on_any_rank(!is_delivered)) return false;
+  send_orders();
   // A question might wait behind the removal of an old checkpoint.
   const auto is_open = [&] { return is_first_on_node_ && line_->status().sealed < confirmed_; };
   // The other nodes cannot write before node 0 has made up for a claim that failed.
-  is_claimed_ = is_claimed_ || !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kFlush));
-  return is_claimed_ && !on_any_rank(is_open() && fails(disk::kFlush)) &&
+  return !on_any_rank(job_.rank() == 0 && !line_->status().has_claim && fails(disk::kFlush)) &&
+         !on_any_rank(is_open() && fails(disk::kFlush)) &&
          !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kIsOnDisk));
 }
 

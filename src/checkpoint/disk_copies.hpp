@@ -30,8 +30,9 @@ class DiskCopies {
   /// Before `own` is changed, which holds this rank's piece of checkpoint `sequence`. If that is
   /// still being written, `own` gets other memory.
   void vacate(Area& own, std::uint64_t sequence);
-  // These two are not collective. A barrier lies between them.
+  /// Not collective. A barrier must follow.
   void store(std::uint64_t sequence, const Offer& checkpoint);
+  /// Without our launcher, it waits for the disk.
   void confirm(std::uint64_t sequence);
 
   std::optional<std::uint64_t> step_on_disk();
@@ -43,6 +44,11 @@ class DiskCopies {
  private:
   bool on_any_rank(bool holds) const;
   bool claim(Purpose purpose);
+  /// Whether every node sees node 0's claim, and may write there. A job that has a checkpoint in
+  /// memory is only told if not, since an error would lose that.
+  void check_nodes(bool may_refuse);
+  /// One try of wait().
+  bool flush(std::uint64_t step);
   /// Gives the answer if it is one, or says that the data is damaged. Otherwise ends the job.
   WriterLine::Answer read(const char* kind, const Fields& arguments);
   /// Nothing if any rank's piece is damaged.
@@ -61,14 +67,17 @@ class DiskCopies {
   std::optional<WriterLine> line_;
   bool is_open_ = false;
   bool has_ended_ = false;
-  bool is_claimed_ = false;  ///< Whether the ranks know that node 0 has made its claim.
-  std::uint64_t view_ = 0;   ///< As in Tenancy, on rank 0.
+  bool is_checked_ = false;    ///< Whether check_nodes() has had its answer.
+  bool awaits_claim_ = false;  ///< Node 0's writer has not answered kOpen.
+  bool is_stalled_ = false;    ///< This rank has given up waiting for its writer.
+  std::uint64_t view_ = 0;     ///< As in Tenancy, on rank 0.
   /// Holds a piece that was loaded, or one that two later checkpoints have overtaken on its way to
   /// the disk.
   Area aside_;
   std::optional<Offer> loaded_;
   std::uint64_t target_ = 0;  ///< As in disk::next_target().
   std::uint64_t confirmed_ = 0;
+  std::uint64_t stored_step_ = 0;
 };
 
 }  // namespace landfall

@@ -2,10 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 
-#include <atomic>
-#include <climits>
 #include <csignal>
 
 #include "base/format.hpp"
@@ -22,123 +19,182 @@ using namespace std::chrono_literals;
 constexpr Duration kTry = 100ms;
 /// Keeps a packet well below kLargestRequest.
 constexpr std::size_t kMostFields = 1000;
+/// The topic of all questions but kOpen, which every later writer needs too.
+constexpr const char* kQuestion = "question";
 
-// For the handler of SIGTERM.
-std::atomic<const WriterLine*> held_line = nullptr;
-std::atomic<pid_t> holding_process = 0;
+struct OpenLines {
+  std::atomic<pid_t> process = 0;  ///< A forked child has none.
+  std::mutex mutex;
+  std::set<WriterLine*> all;
+};
 
-/// Also for a program that exits without leaving, as most do after an error.
-[[gnu::destructor]] void await_last_write() {
-  const WriterLine* line = held_line;
-  if (::getpid() == holding_process && line != nullptr) line->await_hang_up();
+/// Never destroyed, since a static Job may end after the other statics.
+OpenLines& open_lines() {
+  static OpenLines& lines = *new OpenLines;
+  return lines;
 }
 
-void die_after_last_write(int number) {
-  await_last_write();
-  std::signal(number, SIG_DFL);
-  std::raise(number);
-}
-
-bool replace_handler(sighandler_t from, sighandler_t to) {
-  struct sigaction action {};
-  ::sigaction(SIGTERM, nullptr, &action);
-  return action.sa_handler == from && std::signal(SIGTERM, to) != SIG_ERR;
+bool has_hung_up(const Fd& socket) {
+  pollfd line{socket.get(), POLLRDHUP, 0};
+  return ::poll(&line, 1, 0) > 0;
 }
 
 }  // namespace
 
 WriterLine::WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields arguments,
-                       Duration patience)
+                       bool is_first, Duration patience)
     : job_(job),
+      rank_(job.rank()),
+      node_(job.node()),
       memory_(memory),
       address_(address),
       arguments_(std::move(arguments)),
+      is_first_(is_first),
       patience_(patience + 1s) {  // The writer gives up first, and says why.
-  if (arguments_.empty()) return;
-  last_words_ = format_log_line(
-      "the writer of checkpoints on node {} has not answered for {}; the last checkpoint may not "
-      "be on disk",
-      job.node(), format_duration(patience_));
-  listener_ = listen_locally(LocalName(address_));
-  connect();  // A writer without a line would never learn of the job's end.
-  start_writer();
-}
-
-WriterLine::~WriterLine() { restore_sigterm(); }
-
-void WriterLine::start_writer() {
-  start_helper(disk::kWriterName, arguments_, {listener_.get()});
-  if (own_pidfd()) writer_ = pidfd_of(::fcntl(listener_.get(), F_GETOWN));
-}
-
-void WriterLine::await_hang_up() const {
-  ::shutdown(socket_.get(), SHUT_WR);
-  // The writer sends pulses as long as the disk answers. Counting tries leaves out this rank's own
-  // pauses.
-  for (Duration waited{}; waited < patience_; waited += kTry) {
-    char ignored = 0;
-    if (!wait_any_readable({socket_.get()}, clock_now() + kTry)) continue;
-    if (::recv(socket_.get(), &ignored, 1, MSG_DONTWAIT) == 0) return;
-    waited = {};
+  if (is_first_) {
+    listener_ = listen_locally(LocalName(address_));
+    connect();  // A writer without a line would never learn of the job's end.
+    start_writer(false);
   }
-  std::ignore = ::write(STDERR_FILENO, last_words_.data(), last_words_.size());
-  // mpirun waits for every process that holds a rank's stderr.
-  if (writer_) ::syscall(SYS_pidfd_send_signal, writer_.get(), SIGKILL, nullptr, 0);
+  OpenLines& lines = open_lines();
+  const std::scoped_lock lock(lines.mutex);
+  if (lines.process.exchange(::getpid()) != ::getpid()) lines.all.clear();
+  lines.all.insert(this);
+}
+
+WriterLine::~WriterLine() {
+  OpenLines& lines = open_lines();
+  if (lines.process != ::getpid()) return;
+  const std::scoped_lock lock(lines.mutex);
+  lines.all.erase(this);
+}
+
+void WriterLine::handle_exit() try {
+  OpenLines& lines = open_lines();
+  if (lines.process != ::getpid()) return;
+  const std::scoped_lock lock(lines.mutex);
+  for (WriterLine* line : lines.all) {
+    // It stays locked, so that no other thread goes on to confirm checkpoints without a writer.
+    if (!line->mutex_.try_lock()) continue;
+    line->catch_up();
+    if (line->ends_at_exit_) line->end(false);
+  }
+} catch (const std::bad_alloc&) {
+  // The writer learns of this end as of a kill.
+}
+
+void WriterLine::start_writer(bool is_replacement) {
+  Fields arguments = arguments_;
+  arguments.emplace_back(is_replacement ? "1" : "0");
+  start_helper(disk::kWriterName, arguments, {listener_.get()});
+}
+
+std::optional<pid_t> WriterLine::find_writer() const {
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  if (::fcntl(listener_.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
+  return lock.l_pid;
 }
 
 void WriterLine::connect() {
+  const std::scoped_lock lock(mutex_);
+  const char* const action = "reach this node's writer of checkpoints";
   Fd fresh = connect_locally(LocalName(address_));
-  checked(fresh.get(), "reach this node's writer of checkpoints");
-  // A signal handler may be using the number.
-  if (!socket_ || ::dup3(fresh.get(), socket_.get(), O_CLOEXEC) < 0) socket_ = std::move(fresh);
+  checked(fresh.get(), action);
   const Time deadline = clock_now() + patience_;
-  errno =
-      send_parcel(socket_, pack(disk::fields_of(disk::kHello, job_.rank(), !arguments_.empty())),
-                  {memory_.get()}, deadline);
-  checked(-errno, "reach this node's writer of checkpoints");
+  errno = send_parcel(fresh, pack(disk::fields_of(disk::kHello, rank_, is_first_)), {memory_.get()},
+                      deadline);
+  // A writer that was killed just now is replaced like any other.
+  if (errno != EPIPE && errno != ECONNRESET) checked(-errno, action);
   if (const Fd process = own_pidfd())
-    send_parcel(socket_, pack({disk::kProcess}), {process.get()}, deadline);
+    send_parcel(fresh, pack({disk::kProcess}), {process.get()}, deadline);
+  socket_ = std::move(fresh);
+  for (Letter& letter : letters_) letter.sent = 0;
 }
 
-void WriterLine::outlast_sigterm() {
-  if (const WriterLine* none = nullptr; !held_line.compare_exchange_strong(none, this)) return;
-  handles_sigterm_ = true;
-  holding_process = ::getpid();
-  replace_handler(SIG_DFL, die_after_last_write);
-}
-
-void WriterLine::restore_sigterm() noexcept {
-  if (!std::exchange(handles_sigterm_, false)) return;
-  replace_handler(die_after_last_write, SIG_DFL);
-  held_line = nullptr;
-}
-
-bool WriterLine::tell(const Fields& message, int attached) {
-  if (message.at(0) == disk::kOrders) unanswered_since_ = std::min(unanswered_since_, clock_now());
-  const std::string packed = pack(message);
-  const int error = send_packet(socket_.get(), packed, attached);
-  if (error != EPIPE && error != ECONNRESET) return error == 0;
-  try {
-    connect();
-    if (listener_) {
-      log_line("the writer of checkpoints on node {} is gone; starting another", job_.node());
-      start_writer();
-      if (!opening_.empty()) send_packet(socket_.get(), pack(opening_));
+bool WriterLine::catch_up() {
+  if (!socket_) return false;
+  const bool has_writer = !listener_ || find_writer();
+  const bool is_cut = has_hung_up(socket_);
+  read();
+  if (is_cut) read();  // If it left packets unread, the first read gives only that error.
+  if (is_dismissed_) return false;
+  // A line that no writer has accepted yet does not show a writer's end.
+  if (is_cut || !has_writer) {
+    ++losses_;
+    try {
+      if (is_cut) connect();
+      if (listener_ && !find_writer()) start_writer(true);
+    } catch (const Error& failure) {
+      if (!std::exchange(has_told_of_loss_, true))
+        log_line("checkpoints cannot go to disk: {}", failure.what());
+      return false;
     }
-  } catch (const Error& failure) {
-    if (!std::exchange(has_told_of_loss_, true))
-      log_line("checkpoints cannot go to disk: {}", failure.what());
-    return false;
   }
-  return send_packet(socket_.get(), packed, attached) == 0;
+  for (Letter& letter : letters_) {
+    for (; letter.sent < letter.packets.size(); ++letter.sent) {
+      const auto& [message, file] = letter.packets[letter.sent];
+      if (send_packet(socket_.get(), pack(message), file ? file->get() : -1) != 0) return false;
+    }
+  }
+  return true;
 }
+
+void WriterLine::read() {
+  while (auto packet = receive_packet(socket_.get())) {
+    unanswered_since_ = kNever;
+    has_told_of_silence_ = false;
+    handle(unpack(packet->bytes), std::move(packet->attached));
+  }
+}
+
+void WriterLine::handle(Fields message, Fd attached) {
+  const std::string& kind = message.at(0);
+  if (kind == disk::kPulse) {
+    if (attached) listener_ = std::move(attached);
+  } else if (kind == disk::kFarewell) {
+    is_dismissed_ = true;
+  } else if (kind == disk::kStatus) {
+    status_ = {disk::number_at(message, 1), message.at(2) == "1", disk::number_at(message, 3), {}};
+    if (message.at(4) == "1") status_.step_on_disk = disk::number_at(message, 5);
+  } else {
+    const bool is_latest = disk::number_at(message, 1) == serial_;
+    if (is_latest) answer_ = {kind, {message.begin() + 2, message.end()}};
+    if (kind != disk::kAnswer && !(is_latest && awaits_answer_))
+      log_line("checkpoints cannot go to disk: {}", message.at(2));
+    const auto asked = std::ranges::find_if(letters_, [&](const Letter& each) {
+      return (each.topic == kQuestion || each.topic == disk::kOpen) &&
+             each.packets[0].first[1] == message[1];
+    });
+    if (asked == letters_.end()) return;
+    if (asked->topic == disk::kOpen && kind == disk::kAnswer) {
+      // A later writer resumes the job, and must not take the folder as a new job would.
+      asked->packets[0].first.at(2) = "1";
+    } else {
+      letters_.erase(asked);
+    }
+  }
+}
+
+void WriterLine::post(Letter letter) {
+  const std::scoped_lock lock(mutex_);
+  if (letter.topic == disk::kOrders) unanswered_since_ = std::min(unanswered_since_, clock_now());
+  std::erase_if(letters_, [&](const Letter& each) {
+    return each.topic == letter.topic && each.sequence == letter.sequence;
+  });
+  letters_.push_back(std::move(letter));
+  catch_up();
+}
+
+void WriterLine::tell(const Fields& message) { post({message.at(0), 0, {{message, nullptr}}}); }
 
 void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
                        const std::vector<HeldPiece>& pieces) {
+  Letter letter{disk::kStored, sequence};
   for (auto next = pieces.begin(); next != pieces.end();) {
-    const int file = next->file->get();
+    const std::shared_ptr<const Fd> file = next->file;
     Fields message{disk::kPieces};
-    for (; next != pieces.end() && next->file->get() == file && message.size() < kMostFields;
+    for (; next != pieces.end() && next->file->get() == file->get() && message.size() < kMostFields;
          ++next) {
       const CheckpointPiece& piece = next->piece;
       std::ranges::move(disk::fields_of(job_.node_of(static_cast<int>(piece.rank)), piece.rank,
@@ -146,75 +202,98 @@ void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
                         std::back_inserter(message));
     }
     // Descriptors that wait for a paused writer would use up the limit on those in flight.
-    if (!tell(message, file == memory_.get() ? -1 : file)) return;
+    letter.packets.emplace_back(std::move(message), file->get() == memory_.get() ? nullptr : file);
   }
-  send_packet(socket_.get(), pack(disk::fields_of(disk::kStored, sequence, step, pieces.size())));
+  letter.packets.emplace_back(disk::fields_of(disk::kStored, sequence, step, pieces.size()),
+                              nullptr);
+  post(std::move(letter));
 }
 
-std::optional<WriterLine::Answer> WriterLine::read(std::optional<std::uint64_t> awaited) {
-  while (const auto packet = receive_packet(socket_.get())) {
-    const Fields message = unpack(packet->bytes);
-    unanswered_since_ = kNever;
-    has_told_of_silence_ = false;
-    if (message.at(0) == disk::kPulse) continue;
-    if (message[0] == disk::kStatus) {
-      status_ = {disk::number_at(message, 1), false, disk::number_at(message, 2), {}};
-      if (message.at(3) == "1") status_.step_on_disk = disk::number_at(message, 4);
-    } else if (disk::number_at(message, 1) == awaited) {
-      return Answer{message[0], {message.begin() + 2, message.end()}};
-    } else if (message[0] != disk::kAnswer) {
-      log_line("checkpoints cannot go to disk: {}", message.at(2));
-    }
-  }
-  return std::nullopt;
-}
-
-WriterLine::Answer WriterLine::ask(const char* kind, const Fields& arguments, Duration patience) {
-  Fields question = disk::fields_of(kind, ++serial_);
-  question.insert(question.end(), arguments.begin(), arguments.end());
-  bool is_sent = tell(question);
-  if (question[0] == disk::kOpen) opening_ = question;
-  for (Duration waited{}; waited < patience; job_.check()) {
-    pollfd line{socket_.get(), POLLIN, 0};
-    const int ready = poll_for({&line, 1}, kTry);
-    if (auto answer = read(serial_)) {
-      // A later writer resumes the job, and must not take the folder as a new job would.
-      if (question[0] == disk::kOpen && answer->kind == disk::kAnswer) opening_.at(2) = "1";
-      return *answer;
-    }
-    if ((line.revents & POLLHUP) != 0) {
-      is_sent = false;
-      waited += kTry;
-    } else if (ready >= 0) {
-      waited = ready == 0 ? waited + kTry : Duration();
-    }
-    is_sent = is_sent || tell(question);
-  }
-  return {};
+void WriterLine::keep_only(std::uint64_t sequence) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(letters_, [&](const Letter& each) {
+    return each.topic == disk::kStored && each.sequence != sequence;
+  });
 }
 
 disk::Drain::Status WriterLine::status() {
-  read(std::nullopt);
+  const std::scoped_lock lock(mutex_);
+  catch_up();
   if (clock_now() - disk::kStallWorthTelling > unanswered_since_ &&
       !std::exchange(has_told_of_silence_, true)) {
     log_line(
         "the writer of checkpoints on node {} has not answered for {}; no checkpoint reaches the "
         "disk until it does",
-        job_.node(), format_duration(disk::kStallWorthTelling));
+        node_, format_duration(disk::kStallWorthTelling));
   }
   return status_;
 }
 
+bool WriterLine::owes_answer() {
+  const std::scoped_lock lock(mutex_);
+  catch_up();
+  return serial_ != 0 && answer_.kind.empty();
+}
+
+bool WriterLine::await(Duration patience, const std::function<bool(bool)>& is_done) {
+  const std::uint64_t most_losses = losses_ + kMostLosses;
+  // The writer sends pulses as long as the disk answers. Counting tries leaves out this rank's own
+  // pauses.
+  for (Duration waited{}; !is_done(catch_up());) {
+    if (waited >= patience || losses_ > most_losses || is_dismissed_) return false;
+    waited = wait_readable(socket_, clock_now() + kTry) ? Duration() : waited + kTry;
+  }
+  return true;
+}
+
+bool WriterLine::deliver(Duration patience) {
+  const std::scoped_lock lock(mutex_);
+  return await(patience, [&](bool is_sent) {
+    if (!is_sent) job_.check();
+    return is_sent;
+  });
+}
+
+WriterLine::Answer WriterLine::ask(const char* kind, const Fields& arguments, Duration patience) {
+  const std::scoped_lock lock(mutex_);
+  Fields question = disk::fields_of(kind, ++serial_);
+  question.insert(question.end(), arguments.begin(), arguments.end());
+  answer_ = {};
+  awaits_answer_ = true;
+  const std::uint64_t most_losses = losses_ + kMostLosses;
+  post({question[0] == disk::kOpen ? kind : kQuestion, 0, {{question, nullptr}}});
+  const bool is_answered = await(patience, [&](bool /*is_sent*/) {
+    if (answer_.kind.empty()) job_.check();
+    return !answer_.kind.empty();
+  });
+  awaits_answer_ = false;
+  if (is_answered || losses_ <= most_losses) return answer_;
+  return {disk::kFailed, {fmt::format("the writer of checkpoints on node {} keeps ending", node_)}};
+}
+
 void WriterLine::end(bool is_finished) noexcept {
+  const std::scoped_lock lock(mutex_);
   if (!socket_) return;
   try {
+    std::erase_if(letters_, [](const Letter& each) { return each.topic == kQuestion; });
     if (is_finished) tell({disk::kFinished});
+    const bool is_written = await(patience_, [&](bool is_sent) {
+      if (is_sent) ::shutdown(socket_.get(), SHUT_WR);
+      return is_dismissed_;
+    });
+    if (is_written) {
+      wait_readable(socket_, clock_now() + 3s);  // It hangs up as it exits.
+    } else {
+      log_line("the writer of checkpoints on node {} {}; the last checkpoint may not be on disk",
+               node_, find_writer() ? "does not answer" : "is gone");
+      // mpirun waits for every process that holds a rank's stderr.
+      if (const pid_t writer = find_writer().value_or(0); writer > 0) ::kill(writer, SIGKILL);
+    }
   } catch (const std::bad_alloc&) {
     // The run can then be resumed, as if this rank had been killed.
   }
-  listener_ = Fd();  // Without a writer, the other ranks would wait for it.
-  await_hang_up();
-  restore_sigterm();
+  letters_.clear();
+  listener_ = Fd();
   socket_ = Fd();
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <mutex>
+
 #include "bootstrap/launcher_checkpoints.hpp"
 #include "checkpoint/disk/drain.hpp"
 #include "checkpoint/disk/writer_link.hpp"
@@ -7,8 +10,8 @@
 
 namespace landfall {
 
-/// A rank's line to its node's writer, which the node's first rank starts, and starts again if it
-/// is killed. Only ask() and end() wait, so a writer that is paused or gone stops no step.
+/// A rank's line to its node's writer. It keeps all that the writer must know, and with each call
+/// sends what a paused one has missed. Any rank that finds the writer killed starts another.
 class WriterLine {
  public:
   struct Answer {
@@ -18,8 +21,11 @@ class WriterLine {
     bool is_yes() const { return kind == disk::kAnswer && values.at(0) == "1"; }
   };
 
-  /// `arguments` are the writer's, and empty on all ranks but the node's first.
-  WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields arguments,
+  /// So many writers may be lost in one wait.
+  static constexpr std::uint64_t kMostLosses = 3;
+
+  /// `arguments` are the writer's. The node's first rank starts it.
+  WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields arguments, bool is_first,
              Duration patience);
   WriterLine(const WriterLine&) = delete;
   WriterLine& operator=(const WriterLine&) = delete;
@@ -27,42 +33,73 @@ class WriterLine {
 
   /// For the other ranks, once the node's first has made its line.
   void connect();
-  /// exit(), and a SIGTERM that the program does not handle, then wait for the last write.
-  /// srun kills all processes of a step once its ranks are gone.
-  void outlast_sigterm();
+  /// exit() then waits like end(). Without our launcher, nobody else would kill a paused writer.
+  void end_at_exit() { ends_at_exit_ = true; }
 
-  /// The message is lost if the writer has long stopped reading.
-  bool tell(const Fields& message, int attached = -1);
+  // These do not wait.
+
+  /// It replaces any earlier message of its kind.
+  void tell(const Fields& message);
   void store(std::uint64_t sequence, std::uint64_t step, const std::vector<HeldPiece>& pieces);
-  /// Gives up once the disk has done nothing for `patience`. A later failure is printed.
-  Answer ask(const char* kind, const Fields& arguments, Duration patience);
-  /// On the node's first rank.
+  /// The memory of all other checkpoints may now change.
+  void keep_only(std::uint64_t sequence);
+  /// Only the node's first rank is told any.
   disk::Drain::Status status();
-  /// Returns once the writer has written the last checkpoint, or has given up.
+  bool owes_answer();
+  /// How often a writer was found gone.
+  std::uint64_t losses() const { return losses_; }
+
+  // These give up once the disk has done nothing for `patience`.
+
+  /// Whether everything has been sent.
+  bool deliver(Duration patience);
+  /// A later failure is printed.
+  Answer ask(const char* kind, const Fields& arguments, Duration patience);
+  /// Returns once the writer has written the last checkpoint. It kills one that is silent.
   void end(bool is_finished) noexcept;
-  /// The wait of end(), which is safe in a signal handler. It kills a writer that is silent.
-  void await_hang_up() const;
 
  private:
-  void start_writer();
-  std::optional<Answer> read(std::optional<std::uint64_t> awaited);
-  void restore_sigterm() noexcept;
+  struct Letter {
+    std::string topic;
+    std::uint64_t sequence = 0;  ///< Of a checkpoint.
+    std::vector<std::pair<Fields, std::shared_ptr<const Fd>>> packets{};
+    std::size_t sent = 0;
+  };
+
+  /// For a program that exits without leaving, as most do after an error.
+  [[gnu::destructor]] static void handle_exit();
+  void start_writer(bool is_replacement);
+  /// 0 if it is outside our PID namespace.
+  std::optional<pid_t> find_writer() const;
+  void post(Letter letter);
+  /// Reads, replaces a lost writer, and sends. Returns whether everything has been sent.
+  bool catch_up();
+  void read();
+  void handle(Fields message, Fd attached);
+  /// `is_done` is given the result of catch_up().
+  bool await(Duration patience, const std::function<bool(bool)>& is_done);
 
   Job& job_;
+  int rank_;
+  int node_;
   const Fd& memory_;
   std::uint64_t address_;
   Fields arguments_;
+  bool is_first_;
   Duration patience_;
-  Fields opening_;  ///< The last kOpen, which a new writer needs too.
-  Fd listener_;
+  std::atomic<bool> ends_at_exit_ = false;
+  std::recursive_mutex mutex_;  ///< Any thread may call exit().
+  Fd listener_;                 ///< Every rank holds it, so no other user can take its name.
   Fd socket_;
-  Fd writer_;               ///< A pidfd, on the node's first rank.
-  std::string last_words_;  ///< Printed when the writer is given up.
+  std::vector<Letter> letters_;
+  std::uint64_t serial_ = 0;
+  Answer answer_;  ///< To the question with that number.
+  bool awaits_answer_ = false;
+  bool is_dismissed_ = false;
+  std::uint64_t losses_ = 0;
+  disk::Drain::Status status_;
   Time unanswered_since_ = kNever;
   bool has_told_of_silence_ = false;
-  std::uint64_t serial_ = 0;
-  disk::Drain::Status status_;
-  bool handles_sigterm_ = false;
   bool has_told_of_loss_ = false;
 };
 

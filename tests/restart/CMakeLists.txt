@@ -160,7 +160,8 @@ set_target_properties(dying_command PROPERTIES C_VISIBILITY_PRESET default
 add_restart_tests(owners Inputs Members Copies Restarts Adoptions LateClaims Losses)
 set_tests_properties(restart.owners.Adoptions restart.owners.LateClaims restart.owners.Losses
                      PROPERTIES LABELS no-sanitizer)
-foreach(test room.Removals room.Errors)
+add_restart_tests(disk_writers LostWriters)
+foreach(test room.Removals room.Errors writers.Waits writers.Sharing)
   string(REPLACE . ";" file_and_class disk_${test})
   add_restart_tests(${file_and_class})
   set_tests_properties(restart.disk_${test} PROPERTIES LABELS no-sanitizer)

@@ -4,12 +4,17 @@
    a write beyond that makes the folder "overflowed". With "unreadable", reads of pieces fail, and
    with "unreadable_once", one does. With "stale", the first checkpoint cannot be removed, and with
    "stuck" not renamed. With "stale_on_N", node N's syncs fail, and with "unsyncable_records" those
-   of a folder that has a record. With "cached", no listing shows a record or node 1's part. */
+   of a folder that has a record. With "cached", no listing shows a record or node 1's part.
+   With "read_only_on_N", node N can make no file. With "fatal_read", the writer is killed as it
+   reads a large piece. With "unstartable" it exits at once. With "second_fails_on_N", node N cannot
+   write the second checkpoint. */
 
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <ftw.h>
+#include <signal.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -44,6 +49,10 @@ static bool fails(const char* fault, int error) {
   return does;
 }
 
+__attribute__((constructor)) static void start(void) {
+  if (is("unstartable")) _exit(1);
+}
+
 static _Thread_local long long used;
 
 static int add_size(const char* path, const struct stat* status, int kind) {
@@ -71,12 +80,28 @@ ssize_t write(int fd, const void* bytes, size_t count) {
 }
 
 ssize_t pread(int fd, void* bytes, size_t count, off_t offset) {
+  if (count > 4096 && is("fatal_read") && unlink("fatal_read") == 0) {
+    usleep(500000); /* The other ranks have had their answers. */
+    raise(SIGKILL);
+  }
   if (count > 4096 &&
       (is("unreadable") || (is("unreadable_once") && unlink("unreadable_once") == 0))) {
     errno = EIO;
     return -1;
   }
   return syscall(SYS_pread64, fd, bytes, count, offset);
+}
+
+int open(const char* path, int flags, ...) {
+  if ((flags & O_CREAT) == 0 && (flags & O_TMPFILE) != O_TMPFILE)
+    return openat(AT_FDCWD, path, flags);
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = va_arg(rest, mode_t);
+  va_end(rest);
+  if (strstr(path, "-000001-000002-") != NULL && is_on_this_node("second_fails"))
+    return fail_with(EIO);
+  return is_on_this_node("read_only") ? fail_with(EROFS) : openat(AT_FDCWD, path, flags, mode);
 }
 
 int mkdir(const char* path, mode_t mode) {

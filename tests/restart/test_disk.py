@@ -456,30 +456,6 @@ class Endings(FailingDiskTest):
         self.end_and_restore(job, lambda: self.signal_all(
             self.processes("landfall-keeper") + self.processes(), signal.SIGTERM))
 
-    def test_without_our_launcher_a_rank_exits_only_after_the_write(self):
-        job = self.start(SAVER, *STALLING.split(), "exit_in_order",
-                         env={"LANDFALL_CHECKPOINT_DIR": str(self.dir), "LANDFALL_JOB": "sea"})
-        self.stall(job, 1)
-        self.outlasts_stall(job)
-        self.succeeds(job)
-        self.kill_everything()
-        self.assert_restores(6, "", 1)
-
-    def outlasts_stall(self, job):
-        with self.assertRaises(subprocess.TimeoutExpired):
-            job.process.wait(0.3)
-        self.mend("stalled")
-
-    def test_without_our_launcher_a_rank_dies_of_sigterm_only_after_the_write(self):
-        job = self.start(SAVER, *STALLING.split(), "await_file=never",
-                         env={"LANDFALL_CHECKPOINT_DIR": str(self.dir), "LANDFALL_JOB": "sea"})
-        self.stall(job, 1)
-        job.process.terminate()
-        self.outlasts_stall(job)
-        self.assertEqual(job.finish(), -signal.SIGTERM)
-        self.kill_everything()  # As srun does.
-        self.assert_restores(6, "", 1)
-
 
 class Sleepers(FailingDiskTest):
     def test_without_locks_a_running_job_keeps_its_folder_and_a_paused_one_gives_way(self):

@@ -81,6 +81,9 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
     line.rank = number_at(message, 1);
     line.wants_status = message.at(2) == "1";
     line.memory = std::make_shared<const Fd>(std::move(attached));
+    send_packet(line.socket.get(), pack({kPulse}), listener_.get());
+  } else if (kind == kUnshared) {
+    orders_.is_unshared = true;
   } else if (kind == kProcess) {
     line.process = std::move(attached);
   } else if (kind == kPieces) {
@@ -92,6 +95,7 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
   } else if (kind == kOrders) {
     orders_.target = number_at(message, 1);
     orders_.confirmed = number_at(message, 2);
+    orders_.wait_for_claim = Duration(number_at(message, 3));
     has_changed_ = true;
     send_packet(line.socket.get(), pack({kPulse}));
   } else if (kind == kFinished) {
@@ -106,7 +110,6 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
 void Desk::store(Line& line, const Fields& message) {
   const std::uint64_t sequence = number_at(message, 1);
   const auto pieces = std::exchange(line.arriving, {});
-  if (pieces.size() < number_at(message, 3)) return;  // An earlier writer got the rest.
   auto& [snapshot, ranks] = gathering_[sequence];
   snapshot.sequence = sequence;
   snapshot.step = number_at(message, 2);
@@ -125,8 +128,8 @@ void Desk::send_status() {
   for (Line& line : lines_) {
     if (!line.wants_status || line.shown == status_) continue;
     const Fields message =
-        fields_of(kStatus, status_.done, status_.sealed, status_.step_on_disk.has_value(),
-                  status_.step_on_disk.value_or(0));
+        fields_of(kStatus, status_.done, status_.has_claim, status_.sealed,
+                  status_.step_on_disk.has_value(), status_.step_on_disk.value_or(0));
     if (send_packet(line.socket.get(), pack(message)) == 0) line.shown = status_;
   }
 }
@@ -166,13 +169,26 @@ Desk::Ending Desk::ending() {
           finished_ranks_ == std::ssize(lines_)};
 }
 
+bool Desk::has_all_ranks() {
+  const std::scoped_lock lock(mutex_);
+  return std::ssize(lines_) >= local_ranks_;
+}
+
 void Desk::dismiss() {
   const std::scoped_lock lock(mutex_);
   // Ranks that leave wait for the folder to say so, and all others are about to leave too.
   if (finished_ranks_ > 0) return;
   for (const Line& line : lines_) {
-    if (line.has_ended) ::shutdown(line.socket.get(), SHUT_RDWR);
+    if (!line.has_ended) continue;
+    send_packet(line.socket.get(), pack({kFarewell}));
+    ::shutdown(line.socket.get(), SHUT_RDWR);
   }
+}
+
+void Desk::exit(int status) {
+  const std::scoped_lock lock(mutex_);
+  for (const Line& line : lines_) send_packet(line.socket.get(), pack({kFarewell}));
+  ::_exit(status);
 }
 
 Orders Desk::orders() {

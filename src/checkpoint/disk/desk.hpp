@@ -49,8 +49,11 @@ class Desk final : public Drain::Host {
   std::optional<Request> await(std::optional<Duration> timeout);
   void answer(const Request& request, const char* kind, const Fields& values);
   Ending ending();
+  bool has_all_ranks();
   /// Lets the ranks go that have ended and wait for the disk.
   void dismiss();
+  /// Lets all ranks go.
+  [[noreturn]] void exit(int status);
 
   Orders orders() override;
   void show(const Drain::Status& status) override;

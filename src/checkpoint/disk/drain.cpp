@@ -208,12 +208,18 @@ bool Drain::advance() {
     const Orders orders = host_.orders();
     look();
     if (orders.is_closing || is_refused_) return false;
-    if (status_.sealed != 0) is_unshared_ = false;  // Every node has written a part of it.
+    is_shared_ = status_.sealed != 0;
     awaited_.erase(awaited_.begin(), awaited_.lower_bound(orders.target));
     tidy(orders.target);
+    // A node whose part has failed goes on to the newest, and the others must follow it.
+    if (!awaited_.empty() && awaited_.begin()->first < orders.confirmed &&
+        skips(awaited_.begin()->first))
+      continue;
     if (orders.target > status_.done) {
       write(orders, orders.target, node_);
-    } else if (orders.confirmed > status_.done && awaited_.empty()) {
+    } else if (orders.confirmed >
+                   (orders.held.contains(orders.confirmed) ? tried_ : status_.done) &&
+               awaited_.empty()) {
       // The ranks choose a target only in their next checkpoint, which may be hours away.
       write(orders, orders.confirmed, node_);
     } else {
@@ -239,6 +245,7 @@ void Drain::write(const Orders& orders, std::uint64_t sequence, int part) {
         },
         sequence);
     if (is_dropped) return;
+    tried_ = std::max(tried_, sequence);
     look();
   }
   status_.done = std::max(status_.done, sequence);
@@ -256,13 +263,14 @@ void Drain::with_room(std::uint64_t sequence, int part, const std::function<void
            ((node_ != 0 && scribe_.has_surplus(sequence)) ||
             (part != node_ && scribe_.has_open_draft(sequence, part)));
   };
-  for (Duration waited{}; !has_waited_in_vain_ && is_room_held();) {
+  Duration waited{};
+  while (!has_waited_in_vain_ && is_room_held()) {
     tenancy_.folder().storage().sleep(look_period());
     waited += look_period();
     has_waited_in_vain_ = waited >= kLongestRemoval;
   }
-  if (has_waited_in_vain_ && host_.orders().is_closing) {
-    remove_for_lost_nodes(sequence, part);
+  if ((has_waited_in_vain_ || waited > Duration()) && host_.orders().is_closing) {
+    if (has_waited_in_vain_) remove_for_lost_nodes(sequence, part);
     if (finds_room(work)) return;
     tenancy_.folder().storage().sleep(kQuiet);  // A node and its stand-in may both have waited.
   }
@@ -375,13 +383,16 @@ bool Drain::is_on_disk(std::uint64_t sequence) {
 }
 
 bool Drain::skips(std::uint64_t sequence) {
+  const auto held = host_.orders().held;
+  const auto next = held.upper_bound(sequence);
   bool is_overtaken = false;
-  if (status_.sealed < sequence && host_.orders().held.contains(sequence + 1))
+  if (status_.sealed < sequence && next != held.end())
     guarded(
-        kCannotFollow, [&] { is_overtaken = scribe_.is_overtaken(sequence); }, sequence);
+        kCannotFollow, [&] { is_overtaken = scribe_.is_overtaken(sequence, next->first); },
+        sequence);
   if (!is_overtaken) return false;
   awaited_.erase(sequence);
-  tidy(sequence + 1);
+  tidy(next->first);
   return true;
 }
 
@@ -440,9 +451,9 @@ void Drain::close() {
     if (orders.wants(sequence)) wanted.push_back(sequence);
   }
   if (wanted.empty()) return;
-  for (Duration waited{}; !attach(); waited += kLookPeriod) {
-    if (node_ == 0 || is_refused_ || waited >= kQuiet) return;
-    tenancy_.folder().storage().sleep(kLookPeriod);
+  for (Duration waited{}; !attach(); waited += look_period()) {
+    if (node_ == 0 || is_refused_ || waited >= kQuiet + orders.wait_for_claim) return;
+    tenancy_.folder().storage().sleep(look_period());
   }
   look();
   // One at a time, since the disk may have room for only one.
@@ -465,7 +476,7 @@ void Drain::release(bool is_finished) {
       });
   if (!is_released || is_finished || host_.orders().held.empty()) return;
   const std::string where = tenancy_.folder().root();
-  if (is_unshared_) {
+  if (host_.orders().is_unshared && !is_shared_) {
     return host_.say(fmt::format(
         "not all nodes share {}, so the next run may not find the last checkpoint", where));
   }

@@ -15,6 +15,9 @@ struct Orders {
   bool is_closing = false;  ///< A rank has ended, so the job has.
   /// Those that all ranks of the node have handed over.
   std::map<std::uint64_t, std::shared_ptr<const Snapshot>> held;
+  /// At the end. It is zero unless node 0's disk had yet to answer at the last checkpoint.
+  Duration wait_for_claim{};
+  bool is_unshared = false;  ///< On node 0. Another node has not seen the claim.
 
   bool wants(std::uint64_t sequence) const {
     return sequence >= confirmed || (sequence == target && !is_closing);
@@ -59,8 +62,6 @@ class Drain {
   /// On the other nodes, once node 0 has its claim. Whether this one sees it, or nothing if the
   /// disk is failing. Throws DiskError if it may not write there.
   std::optional<bool> join();
-  /// On node 0. Another node has not seen the claim.
-  void note_unshared() { is_unshared_ = true; }
   /// A restore has passed over this one. It stays until its room is needed.
   void note_damaged(const Key& key);
   void note_restored(const Key& key, std::uint64_t step);
@@ -109,7 +110,7 @@ class Drain {
   void tidy(std::uint64_t sequence);
   void tidy_again();
   void tell_of(const Scribe::Leftovers& leftovers);
-  /// Gives that one up if the next turns out to be confirmed.
+  /// Gives that one up if another node has, since it has seen the next confirmed or has failed.
   bool skips(std::uint64_t sequence);
   /// Writes this node's part, and those of its second copies that no other node does.
   void finish(const Orders& orders, std::uint64_t sequence);
@@ -124,7 +125,8 @@ class Drain {
   std::optional<std::pair<Tenancy::Right, Tenancy::Patience>> opening_;
   bool is_refused_ = false;
   bool has_waited_in_vain_ = false;  ///< For room, since the last part was written.
-  bool is_unshared_ = false;
+  bool is_shared_ = false;           ///< Every node has written a part that this one has seen.
+  std::uint64_t tried_ = 0;          ///< As Status::done, without those whose pieces had not come.
   Status status_;
   /// The steps, by sequence, of those whose part is written here, but that are not yet on disk.
   std::map<std::uint64_t, std::uint64_t> awaited_;

@@ -228,10 +228,10 @@ bool Scribe::is_passed_over(const Key& key) const {
   return exists(folder_.path_of(key) / kPassedOverFile);
 }
 
-bool Scribe::is_overtaken(std::uint64_t sequence) const {
+bool Scribe::is_overtaken(std::uint64_t sequence, std::uint64_t next) const {
   const Path home = folder_.path_of(tenancy_.key_of(sequence));
   // In this order, since a node that writes both begins with the older.
-  const auto later = storage_.list(folder_.path_of(tenancy_.key_of(sequence + 1)));
+  const auto later = storage_.list(folder_.path_of(tenancy_.key_of(next)));
   if (later.empty()) return false;
   const auto names = storage_.list(home);
   for (int part = 0; part < nodes_; ++part) {

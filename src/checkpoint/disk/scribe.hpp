@@ -40,8 +40,8 @@ class Scribe {
   /// If all parts are there, waits for the record or for this node's turn to write it. True means
   /// that the checkpoint is on disk.
   bool seal(std::uint64_t sequence);
-  /// Whether a node has skipped that one for the next, which it therefore has seen confirmed.
-  bool is_overtaken(std::uint64_t sequence) const;
+  /// Whether a node has gone on to `next` without leaving its part of `sequence`.
+  bool is_overtaken(std::uint64_t sequence, std::uint64_t next) const;
   /// Whether some node has begun that part, or any, and it is still missing.
   bool has_open_draft(std::uint64_t sequence, std::optional<int> only = {}) const;
   void remove_drafts(const Key& key, std::optional<int> only = {});

@@ -18,6 +18,7 @@
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "settings/settings.hpp"
+#include "base/waiting.hpp"
 
 namespace landfall::disk {
 namespace {
@@ -68,12 +69,15 @@ class Writer {
  public:
   explicit Writer(const Fields& arguments)
       : node_(static_cast<int>(number_at(arguments, kNodeArgument))),
+        is_replacement_(number_at(arguments, kReplacesArgument) != 0),
         desk_(Fd(kWriterListenerFd), static_cast<int>(number_at(arguments, kLocalRanksArgument))),
         folder_(storage_, arguments[kRootArgument], arguments[kNameArgument]),
         tenancy_(folder_, describe_machine(number_at(arguments, kIdArgument))),
         drain_(desk_, tenancy_, node_, static_cast<int>(number_at(arguments, kNodesArgument))) {}
 
   [[noreturn]] void run() {
+    if (is_replacement_)
+      log_line("the writer of checkpoints on node {} is gone; starting another", node_);
     start_thread([this] { work(); });
     // Counting ticks leaves out the time for which this process is suspended.
     for (;; watch_disk()) {
@@ -98,7 +102,7 @@ class Writer {
     if (!desk_.orders().is_closing || (stalled_at_end_ += kTick) < patience_of(settings_)) return;
     log_line("{} for {}; the last checkpoint{} may not be on disk", where,
              format_duration(stalled_), desk_.ending().is_finished ? ", and the run's end," : "");
-    ::_exit(1);
+    desk_.exit(1);
   }
 
   void work() {
@@ -115,16 +119,29 @@ class Writer {
         if (node_ != 0) next = std::max(next, drain_.look_period());
         pause = drain_.advance() ? std::optional(next) : std::nullopt;
       } else {
+        await_ranks();
         const Desk::Ending ending = desk_.ending();
         if (std::exchange(closed_at, ending.news) != ending.news) drain_.close();
         if (ending.is_complete) {
           if (node_ == 0) drain_.release(ending.is_finished && !was_told_to_end());
-          ::_exit(0);
+          desk_.exit(0);
         }
         if (const Desk::Ending now = desk_.ending(); !now.is_complete && now.news == ending.news)
           desk_.dismiss();
         pause.reset();
       }
+    }
+  }
+
+  /// Each rank calls a new writer only once it misses the old one.
+  void await_ranks() {
+    if (!std::exchange(is_replacement_, false)) return;
+    for (Duration waited{}; !desk_.has_all_ranks(); waited += kTick, storage_.sleep(kTick)) {
+      if (waited < time_to_notice()) continue;
+      return log_line(
+          "a rank of node {} has not reached the new writer; the last checkpoint may not be on "
+          "disk",
+          node_);
     }
   }
 
@@ -156,7 +173,7 @@ class Writer {
   Fields answer(const Desk::Line& line, const Fields& request) {
     const std::string& kind = request[0];
     if (kind == kOpen) return open(request);
-    if (kind == kFind) return fields_of(find_claim());
+    if (kind == kFind) return find_claim();
     if (kind == kNewest) return find_newest(key_in(request));
     if (kind == kFlush) return fields_of(drain_.flush(number_at(request, 2)));
     if (kind == kIsOnDisk) return fields_of(drain_.is_on_disk(number_at(request, 2)));
@@ -190,15 +207,16 @@ class Writer {
     return fields_of(tenancy_.is_held(), tenancy_.view());
   }
 
-  bool find_claim() {
-    for (Duration waited{}; !tenancy_.find(); waited += kTick, storage_.sleep(kTick)) {
-      if (waited >= time_to_notice()) return false;
+  Fields find_claim() {
+    for (Duration waited{};; waited += kTick, storage_.sleep(kTick)) {
+      const std::optional<bool> is_found = drain_.join();
+      if (is_found.value_or(true) || waited >= time_to_notice())
+        return fields_of(is_found.value_or(false), is_found.has_value());
       // NFS remembers that a name was missing until its folder is opened again.
       for (Path above = folder_.root(); above != above.parent_path(); above = above.parent_path()) {
         if (!storage_.list(above).empty()) break;
       }
     }
-    return true;
   }
 
   Fields find_newest(const Key& limit) {
@@ -229,6 +247,7 @@ class Writer {
 
   Settings settings_ = settings_from_environment();
   int node_;
+  bool is_replacement_;
   Desk desk_;
   PosixStorage storage_;
   Folder folder_;
@@ -258,10 +277,18 @@ int run_writer(int argc, char** argv) {
   // as much processor time as all ranks together.
   ::setpgid(0, 0);
   // As the rank's child it would confuse a program that waits for its own.
-  if (const pid_t child = checked(::fork(), "start a process"); child != 0) {
-    ::fcntl(kWriterListenerFd, F_SETOWN, child);
-    ::_exit(0);
+  std::array<int, 2> started{};
+  checked(::pipe(started.data()), "open a pipe");
+  const pid_t child = checked(::fork(), "start a process");
+  if (child == 0 && ::lockf(kWriterListenerFd, F_TLOCK, 0) != 0) {
+    if (errno != EAGAIN) checked(-1, "lock its socket");
+    ::_exit(0);  // Another rank has started one too.
   }
+  // Without a line it would never learn of the job's end.
+  if (child == 0 && !wait_any_readable({kWriterListenerFd}, clock_now())) ::_exit(0);
+  // The rank waits for the parent, and must then find the lock taken.
+  ::close(started[1]);
+  if (char none = 0; child != 0) ::_exit(static_cast<int>(::read(started[0], &none, 1)));
   Writer({argv, argv + argc}).run();
 }
 

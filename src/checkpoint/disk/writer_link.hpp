@@ -12,7 +12,7 @@
 namespace landfall::disk {
 
 inline constexpr std::string_view kWriterName = "landfall-writer";
-/// The socket on which it accepts its ranks. F_GETOWN on it gives the writer's process id.
+/// The socket on which it accepts its ranks. It holds a POSIX lock on it, so there is only one.
 inline constexpr int kWriterListenerFd = 3;
 
 /// The writer's arguments, after its version.
@@ -23,6 +23,7 @@ enum WriterArgument : int {
   kNodeArgument,
   kNodesArgument,
   kLocalRanksArgument,
+  kReplacesArgument,
   kWriterArguments
 };
 
@@ -44,10 +45,12 @@ inline constexpr const char* kProcess = "process";
 inline constexpr const char* kPieces = "pieces";
 /// Sequence, step, and how many of the last pieces belong to it.
 inline constexpr const char* kStored = "stored";
-/// Target and confirmed, as in Orders. From the node's first rank.
+/// Target, confirmed and wait_for_claim, as in Orders. From the node's first rank.
 inline constexpr const char* kOrders = "orders";
+/// None. Another node does not see node 0's claim.
+inline constexpr const char* kUnshared = "unshared";
 /// None. The run is complete. The rank then shuts its sending side, as it does at any other end,
-/// and the writer hangs up once it has written the last checkpoint.
+/// and awaits kFarewell.
 inline constexpr const char* kFinished = "finished";
 
 // Questions. A serial number comes before these fields.
@@ -55,7 +58,8 @@ inline constexpr const char* kFinished = "finished";
 /// Whether it resumes, and the Claim's ranks, program, commands, command, folder, input, run,
 /// attempt and input hash, and an earlier view. Gives whether the folder is claimed, and the view.
 inline constexpr const char* kOpen = "open";
-/// None. Gives whether node 0's claim can be seen.
+/// None. Gives whether node 0's claim can be seen, and whether that is known. It fails if this
+/// node may not write there.
 inline constexpr const char* kFind = "find";
 /// A Key. Gives how many damaged ones it passed, and the Key and step of the newest before it.
 inline constexpr const char* kNewest = "newest";
@@ -71,10 +75,14 @@ inline constexpr const char* kIsOnDisk = "is on disk";
 
 // From the writer.
 
-/// Done, sealed, whether any is on disk, and its step.
+/// Done, whether it has the claim, sealed, whether any is on disk, and its step.
 inline constexpr const char* kStatus = "status";
-/// None. Tells a rank that waits that the disk still answers. It also follows each kOrders.
+/// None. Tells a rank that waits that the disk still answers. It also follows each kOrders, and
+/// kHello with the listening socket attached.
 inline constexpr const char* kPulse = "pulse";
+/// None. It has done what it can for the last checkpoint. One that hangs up without this was
+/// killed.
+inline constexpr const char* kFarewell = "farewell";
 /// The serial number, and numbers.
 inline constexpr const char* kAnswer = "answer";
 /// The serial number, and a reason.

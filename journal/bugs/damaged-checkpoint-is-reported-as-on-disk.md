@@ -1,6 +1,6 @@
 # A later writer takes a damaged checkpoint for a whole one
 
-**Found by** an independent tester (a model), by reading.
+**Found by** an independent tester (a model).
 
 **How it showed.** A restore passed over a damaged checkpoint. The next writer, as after a restart from memory, reported that one as on disk, and removed the whole one before it.
 
