@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/scope_exit.hpp"
+#include "interpose.hpp"
 #include "landfall/error.hpp"
 
 namespace landfall::mpi {
@@ -57,6 +58,12 @@ bool errors_are_fatal(MPI_Comm communicator) {
   bool fatal = handler == MPI_ERRORS_ARE_FATAL;
 #ifdef MPI_ERRORS_ABORT
   fatal = fatal || handler == MPI_ERRORS_ABORT;
+#elif defined(OPEN_MPI)
+  // This backend also serves Open MPI 5, which has that handler.
+  // The program may have its own copy of the object, and this pointer follows that.
+  static const auto* const kAborts =
+      static_cast<MPI_Errhandler*>(mpi_symbol("ompi_mpi_errors_abort_addr"));
+  fatal = fatal || (kAborts != nullptr && handler == *kAborts);
 #endif
   PMPI_Errhandler_free(&handler);
   return fatal;

@@ -1,6 +1,7 @@
 #include "fault_watch.hpp"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
@@ -18,6 +19,12 @@ constexpr std::chrono::milliseconds kLookPeriod(100);
 /// A program with a handler of its own that has had no error by then may be stuck in MPI.
 constexpr std::chrono::milliseconds kTimeToRaise(1000);
 
+/// A reader that has stalled must not keep the rank alive.
+bool takes_output(int fd) {
+  pollfd room{fd, POLLOUT, 0};
+  return ::poll(&room, 1, static_cast<int>(kLookPeriod.count() / 2)) > 0;
+}
+
 /// Uses neither the heap nor a stream's lock. The program may have run out of one, or hold the
 /// other.
 void print(const char* cause) {
@@ -25,7 +32,8 @@ void print(const char* cause) {
   const char* end = fmt::format_to_n(line.data(), line.size(),
                                      "landfall: MPI_COMM_WORLD has failed: {:.2000}\n", cause)
                         .out;
-  std::ignore = ::write(STDERR_FILENO, line.data(), end - line.data());
+  if (takes_output(STDERR_FILENO))
+    std::ignore = ::write(STDERR_FILENO, line.data(), end - line.data());
 }
 
 }  // namespace
@@ -58,7 +66,7 @@ void FaultWatch::end_process_unless_handled(const char* cause) {
   if (job_failure_handled()) return;
   if (!job_failure_raised()) print(cause);
   // Not MPI_Abort, since this thread may not call MPI, nor exit(), whose handlers may.
-  if (::ftrylockfile(stdout) == 0) std::fflush(stdout);
+  if (takes_output(STDOUT_FILENO) && ::ftrylockfile(stdout) == 0) std::fflush(stdout);
   ::_exit(EXIT_FAILURE);
 }
 

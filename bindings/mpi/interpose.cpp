@@ -13,10 +13,12 @@ std::atomic<void*> mpi_library;
 
 }  // namespace
 
+void* mpi_symbol(const char* name) { return dlsym(mpi_library, name); }
+
 void* mpi_definition(const char* name) {
   std::array<char, 64> profiling_name{'P'};
   std::string_view(name).copy(&profiling_name[1], profiling_name.size() - 2);
-  return dlsym(mpi_library, profiling_name.data());
+  return mpi_symbol(profiling_name.data());
 }
 
 int refuse_missing(const char* name) {

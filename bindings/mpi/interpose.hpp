@@ -36,6 +36,9 @@ constexpr std::size_t index_of(std::string_view name) {
   return std::ranges::find(kCalls, name, &Listed::name) - kCalls.begin();
 }
 
+/// Null if the program's MPI lacks it.
+void* mpi_symbol(const char* name);
+
 /// The definition of `name` in the program's MPI, or null if that has none.
 void* mpi_definition(const char* name);
 

@@ -7,6 +7,7 @@
 **How it shows** A call moves other elements, with status 0, if it is given:
 
 - A section of an array component of deferred length, such as `c%tracers(2:3)`.
+- A section of such an array of the main program, such as `names(2:3)`.
 - `cells%salt` or `z%re` through the program's own `class(*)` dummy.
 - `b(2)%cells%salt`, or the component of a polymorphic array, through the program's own `bind(c)` procedure.
 

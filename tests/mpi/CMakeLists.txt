@@ -329,4 +329,9 @@ if(DEFINED ENV{OPENMPI_PREFIX} AND TARGET mpi-40)
   add_fortran_program(persistent persistent.f90)
   add_mpi_test(fortran.persistent succeeds "carried 10 of 10" ${program} ENVIRONMENT OMPI_MCA_pml=ucx
                OMPI_MCA_btl=self OMPI_MCA_pml_ucx_tls=any OMPI_MCA_pml_ucx_devices=any)
+  add_library(openmpi5_library SHARED IMPORTED)
+  set_target_properties(openmpi5_library PROPERTIES
+                        IMPORTED_LOCATION $ENV{OPENMPI_PREFIX}/lib/libmpi.so
+                        INTERFACE_INCLUDE_DIRECTORIES $ENV{OPENMPI_PREFIX}/include)
+  add_launched_tests(openmpi5_library)
 endif()

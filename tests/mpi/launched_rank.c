@@ -1,5 +1,6 @@
 /* A plain MPI program that takes the steps that its arguments name. STEP@R is for rank R alone. */
 
+#include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -37,6 +38,16 @@ static void write_file(int rank) {
   MPI_File_write_at_all(file, (MPI_Offset)sizeof rank * rank, &rank, 1, MPI_INT, MPI_STATUS_IGNORE);
 }
 
+/* Makes it a full pipe that nobody reads. */
+static void clog_stderr(void) {
+  int ends[2];
+  if (pipe(ends) != 0) abort();
+  fcntl(ends[1], F_SETFL, O_NONBLOCK);
+  while (write(ends[1], ".", 1) == 1) continue;
+  fcntl(ends[1], F_SETFL, 0);
+  dup2(ends[1], STDERR_FILENO);
+}
+
 static void take(const char* step, int rank) {
   static MPI_Comm communicator = MPI_COMM_WORLD;
   if (!strcmp(step, "init")) MPI_Init(NULL, NULL);
@@ -44,6 +55,10 @@ static void take(const char* step, int rank) {
   if (!strcmp(step, "dup")) MPI_Comm_dup(MPI_COMM_WORLD, &communicator);
   if (!strcmp(step, "handle")) MPI_Comm_set_errhandler(communicator, MPI_ERRORS_RETURN);
   if (!strcmp(step, "unhandle")) MPI_Comm_set_errhandler(communicator, MPI_ERRORS_ARE_FATAL);
+#if defined(MPI_ERRORS_ABORT) && defined(OPEN_MPI) /* MPICH 4.0 crashes on it. */
+  if (!strcmp(step, "aborting")) MPI_Comm_set_errhandler(communicator, MPI_ERRORS_ABORT);
+#endif
+  if (!strcmp(step, "clog")) clog_stderr();
   if (!strcmp(step, "write")) write_file(rank);
   if (!strcmp(step, "gather")) gather_for_ever(communicator);
   if (!strcmp(step, "receive"))

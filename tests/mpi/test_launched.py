@@ -146,6 +146,12 @@ class Handlers(MpiTest):
         job = self.lose_a_rank("init handle write unhandle describe receive")
         self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
 
+    def test_a_full_pipe_keeps_no_rank_alive(self):
+        self.fails(self.lose_a_rank("init clog describe receive"), "rank 1 (node 1) was killed")
+
+    def test_mpi_errors_abort_ends_the_process_too(self):
+        self.fails(self.lose_a_rank("init aborting describe receive"), "rank 1 (node 1) was killed")
+
     def test_no_call_of_the_file_layer_can_fail_unseen(self):
         job = self.launch("--nodes 2", *PRELOAD, "LANDFALL_MPI_REPORT=1", "OMPI_MCA_io=^ompio",
                           RANK, "init", "write", "finalize")
