@@ -11,6 +11,8 @@
 #include <iostream>
 
 #include "base/scope_exit.hpp"
+#include "base/waiting.hpp"
+#include "bootstrap/output_receipt.hpp"
 #include "checkpoint/flush_fortran.hpp"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's names.
@@ -27,6 +29,8 @@ namespace landfall {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kCheckPeriod = std::chrono::milliseconds(10);
 
 /// Keeps the first flush that failed.
 class Losses {
@@ -108,9 +112,7 @@ void flush_c_streams(Losses& losses) {
   }
 }
 
-}  // namespace
-
-std::optional<std::string> flush_output() {
+std::optional<std::string> flush_buffers() {
   const sigset_t interrupting = interrupting_signals();
   sigset_t before;
   ::pthread_sigmask(SIG_BLOCK, &interrupting, &before);
@@ -123,6 +125,19 @@ std::optional<std::string> flush_output() {
   if (const auto loss = flush_fortran()) losses.note(*loss);
   flush_c_streams(losses);
   return losses.first();
+}
+
+}  // namespace
+
+std::optional<std::string> flush_output(const std::function<void()>& check) {
+  if (auto loss = flush_buffers()) return loss;
+  for (OutputReceipt receipt;; check()) {
+    const OutputReceipt::State state = receipt.advance();
+    if (state == OutputReceipt::State::written) return std::nullopt;
+    if (state == OutputReceipt::State::lost)
+      return "cannot flush its output through to `landfall run`";
+    wait_any_readable({receipt.fd()}, clock_now() + kCheckPeriod);
+  }
 }
 
 }  // namespace landfall

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -7,6 +8,7 @@ namespace landfall {
 
 /// Hands the kernel what the program has buffered in C streams, Fortran units and C++'s standard
 /// streams. A restart does not repeat the steps that wrote it. Says what failed, if output is lost.
-std::optional<std::string> flush_output();
+/// Under --hosts it then waits until `landfall run` has written it, and calls `check` meanwhile.
+std::optional<std::string> flush_output(const std::function<void()>& check = [] {});
 
 }  // namespace landfall

@@ -121,6 +121,15 @@ std::optional<HostPlan> plan_hosts(LaunchOptions& options) {
     options.ranks_per_node = options.ranks_per_node.value_or(std::to_string(hosts.front().slots));
     return std::nullopt;
   }
+  const auto own_words = std::span(options.words.begin(), std::ranges::find(options.words, "--"));
+  if (hosts.size() > 1 && environment_value("LANDFALL_FAILURE_DOMAIN") &&
+      std::ranges::any_of(own_words, [](const std::string& word) {
+        return word.starts_with("--failure-domain");
+      })) {
+    throw Error(Code::invalid_argument,
+                "--failure-domain would put all hosts in one domain; let each host's login set "
+                "LANDFALL_FAILURE_DOMAIN, as in /etc/environment");
+  }
   const bool uses_srun = options.launch_with.empty() && is_in_allocation();
   const char* const usual = uses_srun ? kSrunOnOneHost : "ssh";
   return HostPlan{.hosts = lay_out(hosts, options),

@@ -144,6 +144,7 @@ bool Supervisor::has_lasting_work() const {
 
 void Supervisor::talk(Time now) {
   for (const Fields& message : rendezvous_.advance(now)) handle(message);
+  const bool awaits_output = ranks_are_gone() && !outcome_.failed() && awaits_last_output(now);
   if (leftovers_ && now >= end_of_grace_) {
     outcome_.note_error("the ranks on other machines have not finished");
   }
@@ -155,9 +156,25 @@ void Supervisor::talk(Time now) {
     begin_ending(now, time_for_survivors(settings_));
   }
   if (outcome_.failed() && interrupted_at_ == kNever) begin_ending_mpi(now);
-  if (!ranks_are_gone() || (!outcome_.failed() && !rendezvous_.agree_on_success(now))) return;
+  if (!ranks_are_gone() || awaits_output ||
+      (!outcome_.failed() && !rendezvous_.agree_on_success(now)))
+    return;
   hung_up_ = true;
   rendezvous_.finish();
+}
+
+/// The ranks took their writes for done, so the job must not succeed without them.
+bool Supervisor::awaits_last_output(Time now) {
+  const OutputReceipt::State state = last_output_.advance();
+  if (state == OutputReceipt::State::written) return false;
+  if (state == OutputReceipt::State::lost || (leftovers_ && now >= end_of_grace_)) {
+    outcome_.note_error(fmt::format("the last output of node {} has not reached `landfall run`",
+                                    launch_.layout.node_of(launch_.first_rank())));
+    return false;
+  }
+  epoll_event event{EPOLLIN, {}};
+  ::epoll_ctl(sockets_.get(), EPOLL_CTL_ADD, last_output_.fd(), &event);  // Unless it is there.
+  return true;
 }
 
 void Supervisor::fail(const std::string& cause) {

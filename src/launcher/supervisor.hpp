@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "bootstrap/output_receipt.hpp"
 #include "launcher/gather_service.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/leftovers.hpp"
@@ -60,6 +61,7 @@ class Supervisor {
   void excuse_own_pause(Time now);
   void put_off_ending(Time now, Duration pause);
   void talk(Time now);
+  bool awaits_last_output(Time now);
   void handle(const Fields& message);
   void start_ranks(const std::string& route);
   void serve_pmi();
@@ -98,6 +100,7 @@ class Supervisor {
   std::map<pid_t, Rank> running_;
   std::set<pid_t> killed_;
   std::optional<Leftovers> leftovers_;  ///< Once the ranks are gone.
+  OutputReceipt last_output_;
   int input_ = STDIN_FILENO;
   bool started_ = false;
   bool failure_announced_ = false;

@@ -24,6 +24,7 @@ constexpr auto kNoSettings = std::to_array<Text>({
     "LAUNCHER",
     "MACHINE",
     "RANK",
+    "RECEIPTS",
     "RENDEZVOUS_ROUTE",
     "SIZE",  //
     "DIR",

@@ -11,11 +11,13 @@
 #include <filesystem>
 
 #include "base/bound_socket.hpp"
+#include "base/descriptor_limit.hpp"
 #include "base/format.hpp"
 #include "base/version.hpp"
 #include "base/waiting.hpp"
 #include "launcher/hosts/pipes.hpp"
 #include "launcher/hosts/protocol.hpp"
+#include "launcher/hosts/receipt_desk.hpp"
 #include "launcher/process_table.hpp"
 #include "settings/interface_choice.hpp"
 #include "settings/settings.hpp"
@@ -24,6 +26,12 @@ namespace landfall {
 namespace {
 
 using Kind = Frame::Kind;
+
+/// Settings that may differ by machine, so that the command's variable is only a default.
+constexpr auto kHostsSettings = std::to_array<std::string_view>(
+    {"LANDFALL_INTERFACE", "LANDFALL_PORT", "LANDFALL_ENGINE_CPUS"});
+/// Enough to empty a terminal, or a pipe that a rank has made as large as it may.
+constexpr int kReadsToEmpty = 32;
 
 /// A name in the list may mean something only to the carrier, as an alias does to ssh.
 std::string name_for_others(const std::string& name, const Settings& settings) {
@@ -58,6 +66,7 @@ class Deputy {
       if (assignment_) break;
       while (const auto signal = signals_.next()) pass_on_once(*signal, own_terminations_);
       if (launcher_ != 0) serve_launcher();
+      give_receipts();
       // The head must not wait for a stopped launcher once the others have ended.
       if (now_ >= next_beat_ && !is_stopped_ && !has_ended_ && !to_head_.is_behind()) {
         next_beat_ = now_ + kBeatPeriod / 2;
@@ -86,6 +95,7 @@ class Deputy {
                                           {if_wanted(output_), POLLIN, 0},
                                           {if_wanted(errors_), POLLIN, 0},
                                           {if_wanted(notes_), POLLIN, 0},
+                                          {to_head_.is_behind() ? -1 : receipts_.fd(), POLLIN, 0},
                                           {to_head_.fd_if_behind(), POLLOUT, 0},
                                           {input_.fd_if_behind(), POLLOUT, 0}});
     poll_for(watched, status_ && !to_head_.is_behind() ? Duration() : kBeatPeriod);
@@ -122,6 +132,8 @@ class Deputy {
       start_launcher(frame.text);
     } else if (frame.kind == Kind::signal) {
       pass_on_once(frame.number(), heads_terminations_);
+    } else if (frame.kind == Kind::written) {
+      receipts_.note_written();
     } else if (frame.kind == Kind::input) {
       awaits_input_ = false;
       if (frame.text.empty()) input_ = {};
@@ -135,7 +147,9 @@ class Deputy {
     order_ = std::move(order);
     for (const std::string& entry : order_.environment) {
       const std::size_t mark = entry.find('=');
-      ::setenv(entry.substr(0, mark).c_str(), entry.substr(mark + 1).c_str(), 1);
+      const std::string name = entry.substr(0, mark);
+      if (std::ranges::count(kHostsSettings, name) == 0 || !environment_value(name.c_str()))
+        ::setenv(name.c_str(), entry.substr(mark + 1).c_str(), 1);
     }
     checked(::chdir(order_.folder.c_str()), fmt::format("enter the folder '{}'", order_.folder));
     settings_ = settings_from_environment();
@@ -173,6 +187,7 @@ class Deputy {
     const pid_t deputy = ::getpid();
     launcher_ = checked(::fork(), "start a process");
     if (launcher_ != 0) {
+      raise_descriptor_limit();  // Each rank may wait for a receipt.
       if (!file) input_ = Sink(std::move(input.in));
       output_ = PipeSource(std::move(output.out));
       errors_ = PipeSource(std::move(errors.out));
@@ -188,6 +203,7 @@ class Deputy {
     stderr = ::fdopen(::fcntl(notes.in.get(), F_DUPFD_CLOEXEC, 3), "w");
     std::setvbuf(stderr, nullptr, _IONBF, 0);
     ::setenv(kTokenVariable, order_.token.c_str(), 1);
+    receipts_.bequeath();
     assignment_ = std::move(assignment);
   }
 
@@ -223,13 +239,28 @@ class Deputy {
     has_ended_ = true;
   }
 
+  void give_receipts() {
+    if (!to_head_.is_behind()) {
+      receipts_.take_requests([&] {
+        for (int reads = 0; reads < kReadsToEmpty && forward_output();) ++reads;
+      });
+    }
+    receipts_.answer(orphaned_at_.has_value());
+  }
+
+  void send_output(Kind kind, const std::string& bytes) {
+    if (bytes.empty()) return;
+    send(kind, bytes);
+    receipts_.note_sent();
+  }
+
   /// Returns whether there was any.
   bool forward_output() {
     const std::vector<std::string> notes = notes_.take_lines();
     const std::string output = output_.take();
     const std::string errors = errors_.take();
-    if (!output.empty()) send(Kind::output, output);
-    if (!errors.empty()) send(Kind::errors, errors);
+    send_output(Kind::output, output);
+    send_output(Kind::errors, errors);
     for (const std::string& line : notes) send(Kind::note, line);
     return !output.empty() || !errors.empty() || !notes.empty();
   }
@@ -262,6 +293,7 @@ class Deputy {
   PipeSource output_;
   PipeSource errors_;
   PipeSource notes_;
+  ReceiptDesk receipts_;
 };
 
 }  // namespace

@@ -53,13 +53,15 @@ int Endings::conclude(int interrupt) const {
     return std::tuple(is_late(each), !each.line.starts_with(kLeaves),
                       each.line.starts_with(kFailed), each.status != 1);
   });
-  Failure failure =
-      best != failures_.end() ? *best : Failure{fmt::format("{}: all hosts are lost", kFailed)};
+  // A launcher that left says nothing about those that went on without it, and were lost.
+  const bool is_known =
+      best != failures_.end() && (!best->line.starts_with(kLeaves) || best->at >= lost_heard_at_);
+  Failure failure = is_known ? *best : Failure{fmt::format("{}: all hosts are lost", kFailed)};
   // A batch system signals the launchers themselves.
   if (interrupt == 0 && failure.line.starts_with(kLeaves)) interrupt = failure.status - 128;
   if (interrupt != 0) {
     failure.status = 128 + interrupt;
-    if (best == failures_.end() || !failure.line.starts_with(kFailed))
+    if (!is_known || !failure.line.starts_with(kFailed))
       failure.line = fmt::format("{}: interrupted by {}", kFailed, signal_name(interrupt));
   }
   log_line("{}", failure.line);

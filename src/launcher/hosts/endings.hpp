@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -22,6 +23,7 @@ class Endings {
   /// Whether that launcher has said how the job ended. One that refuses its options does not.
   bool has_last_words(int node) const { return last_words_.contains(node); }
   void note_exit(int node, int status, Duration now);
+  void note_loss(Duration heard_at) { lost_heard_at_ = std::max(lost_heard_at_, heard_at); }
 
   std::optional<Duration> succeeded_at() const { return succeeded_at_; }
   std::optional<Duration> last_exit_at() const { return last_exit_at_; }
@@ -45,6 +47,7 @@ class Endings {
   std::vector<Failure> failures_;
   std::optional<Duration> succeeded_at_;
   std::optional<Duration> last_exit_at_;
+  Duration lost_heard_at_{};  ///< The last sign of life from any host that was then lost.
 };
 
 }  // namespace landfall

@@ -19,6 +19,7 @@
 #include "launcher/hosts/carrier.hpp"
 #include "launcher/hosts/endings.hpp"
 #include "launcher/hosts/shared_input.hpp"
+#include "launcher/hosts/slurm.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/process_table.hpp"
 #include "launcher/rendezvous/endpoint.hpp"
@@ -43,7 +44,11 @@ constexpr Duration kHangingUp = 2s;
 /// Variables that describe a machine or a login, so that each host keeps its own.
 constexpr auto kLocalVariables = std::to_array<std::string_view>(
     {"HOST=", "HOSTNAME=", "HOME=", "USER=", "LOGNAME=", "TMPDIR=", "DISPLAY=", "KRB5CCNAME=",
-     "SSH_", "XDG_", "DBUS_", "SLURM", "PMI_", "PMIX_RANK=", "PMIX_NAMESPACE="});
+     "XDG_", "DBUS_", "SLURM_", "SLURMD_", "PMI_", "PMIX_RANK=", "PMIX_NAMESPACE=",
+     // By name, since to an ocean model SSH is the height of the sea.
+     "SSH_AGENT_", "SSH_ASKPASS", "SSH_AUTH_", "SSH_CLIENT=", "SSH_CONNECTION=",
+     "SSH_ORIGINAL_COMMAND=", "SSH_TTY=", "SSH_TUNNEL=", "SSH_USER_AUTH="});
+constexpr const char* kDomainVariable = "LANDFALL_FAILURE_DOMAIN";
 
 int draw_port() { return kFirstPort + static_cast<int>(::randombytes_uniform(kPorts)); }
 
@@ -56,6 +61,13 @@ std::string draw_hex(std::size_t bytes) {
 std::string without_user(const std::string& host) { return host.substr(host.rfind('@') + 1); }
 
 bool is_loopback(const std::string& host) { return means_loopback(without_user(host)); }
+
+/// This machine's, which no carrier must take to another.
+std::string take_failure_domain() {
+  std::string domain = environment_value(kDomainVariable).value_or("");
+  ::unsetenv(kDomainVariable);
+  return domain;
+}
 
 /// All but the host's own part. It takes the token out of the environment, which carriers inherit.
 HostOrder make_order(const Launch& launch, const HostPlan& plan) {
@@ -111,9 +123,11 @@ class Head {
     rlimit limit{};
     ::getrlimit(RLIMIT_NOFILE, &limit);
     raise_descriptor_limit();
+    const std::string local_shell =
+        fmt::format("env {}={} sh -s", kDomainVariable, quote_for_shell(own_domain_));
     for (const std::string& name : plan_.hosts) {
       const bool is_here = plan_.skips_localhost && name == "localhost";
-      hosts_.emplace_back(is_here ? "sh -s" : plan_.launch_with, name, limit);
+      hosts_.emplace_back(is_here ? local_shell : plan_.launch_with, name, limit);
     }
     // A reader of the output may hold up this thread for any time.
     const std::jthread messenger([this](const std::stop_token& stop) { beat_and_signal(stop); });
@@ -210,11 +224,16 @@ class Head {
       const bool had_no_input = host.stage == Stage::called && *ending == describe_wait_status(0);
       lose(node,
            fmt::format(
-               "{} {}{}", plan_.launch_with.substr(0, plan_.launch_with.find(' ')), *ending,
+               "{} {}{}", name_carrier(), *ending,
                had_no_input ? "; --launch-with must pass on its standard input and output" : ""));
     }
   } catch (const Error& error) {
     lose(node, error.what());
+  }
+
+  std::string name_carrier() const {
+    const std::string& command = plan_.launch_with;
+    return command == kSrunOnOneHost ? "srun" : command.substr(0, command.find(' '));
   }
 
   void send_order(int node) {
@@ -240,10 +259,8 @@ class Head {
         host.wants_input = true;
         break;
       case Kind::output:
-        return print(frame.text);
       case Kind::errors:
-        write_all(STDERR_FILENO, frame.text);
-        break;
+        return print(host, frame);
       case Kind::note:
         return endings_.note_line(node, frame.text, now_);
       case Kind::exit:
@@ -254,8 +271,15 @@ class Head {
   }
 
   /// The ranks took their writes for done, so the job must not succeed without them.
-  void print(std::string_view bytes) try {
-    checked(write_all(STDOUT_FILENO, bytes), "write the standard output");
+  void print(Host& host, const Frame& frame) try {
+    if (frame.kind == Kind::output) {
+      checked(write_all(STDOUT_FILENO, frame.text), "write the standard output");
+    } else if (write_all(STDERR_FILENO, frame.text) < 0 && !has_terminal_for_errors_) {
+      // A terminal keeps nothing anyway, and its user may have logged out.
+      checked(-1, "write the standard error");
+    }
+    const std::scoped_lock lock(telling_);
+    if (!failure_) host.carrier.send({Kind::written});
   } catch (const Error& error) {
     give_up(error);
   }
@@ -293,6 +317,7 @@ class Head {
     if (!is_started_ || code == Code::invalid_argument) {
       give_up(Error(code, fmt::format("cannot start on {}: {}", host.carrier.host(), cause)));
     } else if (!failure_) {
+      endings_.note_loss(host.heard_at);
       log_line("lost {} (launcher {}): {}", host.carrier.host(), node, cause);
     }
   }
@@ -369,6 +394,8 @@ class Head {
 
   const HostPlan& plan_;
   Settings settings_ = settings_from_environment();
+  std::string own_domain_ = take_failure_domain();
+  bool has_terminal_for_errors_ = ::isatty(STDERR_FILENO) != 0;
   HostOrder order_;
   SharedInput input_;
   Endings endings_;

@@ -170,7 +170,9 @@ HostList parse_hosts(std::string_view text) {
   for (const std::string& word : words_of(text)) {
     const std::size_t mark = word.find_first_of("=:");
     const std::string head = word.substr(0, mark);
-    if (word.find_first_not_of("0123456789") == std::string::npos) {
+    // A spreadsheet may write "2.0", which is no address either.
+    if (word.find_first_not_of("0123456789.") == std::string::npos &&
+        std::ranges::count(word, '.') < 2) {
       set_slots(word, word);
     } else if (std::string_view rest = word; const auto address = take_ipv6_host(rest)) {
       hosts.push_back({*address});

@@ -25,12 +25,13 @@ struct Frame {
   enum class Kind : char {
     beat = 'b',  ///< Both ways.
     // From the head.
-    order = 'O',   ///< A HostOrder. The deputy answers `ready`, `port_taken` or `refusal`.
-    port = 'P',    ///< Another rendezvous port to try, with the same answers.
-    start = 'S',   ///< The rendezvous.
-    signal = 'K',  ///< Its number.
-    input = 'I',   ///< The answer to `wants_input`. Nothing is the end.
-    away = 'Z',    ///< The user suspends the head, so its silence means nothing.
+    order = 'O',    ///< A HostOrder. The deputy answers `ready`, `port_taken` or `refusal`.
+    port = 'P',     ///< Another rendezvous port to try, with the same answers.
+    start = 'S',    ///< The rendezvous.
+    signal = 'K',   ///< Its number.
+    input = 'I',    ///< The answer to `wants_input`. Nothing is the end.
+    away = 'Z',     ///< The user suspends the head, so its silence means nothing.
+    written = 'W',  ///< One more frame of `output` or `errors` is.
     // From a deputy.
     ready = 'r',  ///< From node 0, the name or address by which the others reach it.
     port_taken = 't',

@@ -8,10 +8,10 @@ namespace landfall {
 
 /// Runs a command on the host that follows, with all of the job's cores there. Each host has a step
 /// of its own, so that Slurm ends no other when one fails. The variables would redirect the streams
-/// on which the command talks to that host.
+/// on which the command talks to that host, or clash with the options.
 inline constexpr const char* kSrunOnOneHost =
     "env -u SLURM_LABELIO -u SLURM_DEBUG -u SLURM_STDINMODE -u SLURM_STDOUTMODE -u "
-    "SLURM_STDERRMODE "
+    "SLURM_STDERRMODE -u SLURM_EXACT -u SLURM_EXCLUSIVE "
     "srun --quiet --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --mpi=none "
     "--cpu-bind=none --export=ALL --nodelist";
 

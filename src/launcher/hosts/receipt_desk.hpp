@@ -1,0 +1,58 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <map>
+#include <vector>
+
+#include "bootstrap/output_receipt.hpp"
+
+namespace landfall {
+
+/// The deputy's end of each OutputReceipt. It counts frames of output.
+class ReceiptDesk {
+ public:
+  ReceiptDesk() {
+    std::array<int, 2> ends{};
+    checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
+    own_end_ = Fd(ends[0]);
+    ranks_end_ = Fd(ends[1]);
+  }
+
+  /// In the launcher, for itself and its ranks.
+  void bequeath() const {
+    const int kept = ::fcntl(ranks_end_.get(), F_DUPFD, kBeyondScripts);
+    ::setenv(kReceiptsVariable, describe_link(kept, kept).c_str(), 1);
+  }
+
+  int fd() const { return own_end_.get(); }
+  void note_sent() { ++sent_; }
+  void note_written() { ++written_; }
+
+  /// `send_all` must send all output that has been made so far.
+  template <class SendAll>
+  void take_requests(SendAll send_all) {
+    std::vector<Fd> askers;
+    while (auto packet = receive_packet(fd())) askers.push_back(std::move(packet->attached));
+    if (!askers.empty()) send_all();
+    for (Fd& asker : askers) waiting_.emplace(sent_, std::move(asker));
+  }
+
+  void answer(bool has_lost_head) {
+    const auto end = waiting_.upper_bound(written_);
+    for (auto each = waiting_.begin(); each != end; ++each) send_packet(each->second.get(), "y");
+    waiting_.erase(waiting_.begin(), has_lost_head ? waiting_.end() : end);
+  }
+
+ private:
+  /// A script may redirect those below for its own use.
+  static constexpr int kBeyondScripts = 10;
+
+  Fd own_end_;
+  Fd ranks_end_;
+  std::uint64_t sent_ = 0;
+  std::uint64_t written_ = 0;
+  std::multimap<std::uint64_t, Fd> waiting_;  ///< By the frames that each waits for.
+};
+
+}  // namespace landfall
