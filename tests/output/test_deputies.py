@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 
 from harness import GATHER, main, status_of, wait_for
 from test_hosts import SAVER, HostsTest
@@ -54,6 +55,17 @@ class Receipts(HostsTest):
         wait_for(lambda: not self.processes("gather_rank"), "the ranks' end")
         os.kill(connection, signal.SIGKILL)
         self.fails(job, "the last output of node 1")
+
+    def test_a_carrier_may_drop_what_is_under_way_when_the_deputy_exits(self):
+        (self.folder / "like_srun.py").write_text("""import os, subprocess, time
+task = subprocess.Popen("sh", stdout=subprocess.PIPE)
+while part := task.stdout.read1():
+    time.sleep(0.05)
+    if task.poll() is None:
+        os.write(1, part)
+""")
+        self.set_carrier(f"exec {sys.executable} like_srun.py")
+        self.assertEqual(self.succeeds(self.on_hosts("--hosts a", "echo", "result")), "result\n")
 
 
 class Causes(HostsTest):

@@ -78,8 +78,10 @@ class Deputy {
   }
 
  private:
+  /// srun drops what is still on its way when its task exits.
   bool is_over() const {
-    return launcher_ == 0 && (orphaned_at_ || (has_ended_ && !to_head_.is_behind()));
+    return launcher_ == 0 &&
+           (orphaned_at_ || (has_ended_ && !to_head_.is_behind() && receipts_.is_all_written()));
   }
 
   void send(Kind kind, std::string text = "") {
@@ -234,7 +236,7 @@ class Deputy {
     if (input_.is_open() && !input_.is_behind() && !std::exchange(awaits_input_, true))
       send(Kind::wants_input);
     if (to_head_.is_behind() || forward_output() || !status_) return;
-    send(Kind::exit, std::to_string(*status_));
+    send_output(Kind::exit, std::to_string(*status_));
     launcher_ = 0;
     has_ended_ = true;
   }

@@ -264,6 +264,7 @@ class Head {
       case Kind::note:
         return endings_.note_line(node, frame.text, now_);
       case Kind::exit:
+        acknowledge(host);
         return note_exit(node, frame.number());
       default:
         break;
@@ -278,10 +279,14 @@ class Head {
       // A terminal keeps nothing anyway, and its user may have logged out.
       checked(-1, "write the standard error");
     }
-    const std::scoped_lock lock(telling_);
-    if (!failure_) host.carrier.send({Kind::written});
+    acknowledge(host);
   } catch (const Error& error) {
     give_up(error);
+  }
+
+  void acknowledge(Host& host) {
+    const std::scoped_lock lock(telling_);
+    if (!failure_) host.carrier.send({Kind::written});
   }
 
   void feed(int node) {

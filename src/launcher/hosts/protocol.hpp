@@ -31,7 +31,7 @@ struct Frame {
     signal = 'K',   ///< Its number.
     input = 'I',    ///< The answer to `wants_input`. Nothing is the end.
     away = 'Z',     ///< The user suspends the head, so its silence means nothing.
-    written = 'W',  ///< One more frame of `output` or `errors` is.
+    written = 'W',  ///< The answer to `output`, `errors` and `exit`.
     // From a deputy.
     ready = 'r',  ///< From node 0, the name or address by which the others reach it.
     port_taken = 't',

@@ -28,6 +28,7 @@ class ReceiptDesk {
   int fd() const { return own_end_.get(); }
   void note_sent() { ++sent_; }
   void note_written() { ++written_; }
+  bool is_all_written() const { return written_ == sent_; }
 
   /// `send_all` must send all output that has been made so far.
   template <class SendAll>
