@@ -175,6 +175,7 @@ bool Control::finish() {
     settle();
     return !agreement_.has_joined();
   }
+  allow_votes();
   if (passenger_ != nullptr) passenger_->send(egress_);
   endpoint_.finish(leaving_.has_value());
   if (leaving_) take_leave();
@@ -293,6 +294,18 @@ void Control::show_age() {
   node_.status.is_unheard.store(lease_.is_unheard());
 }
 
+void Control::allow_votes() {
+  const Time until = lease_.votes_until();
+  const Time before = node_.status.votes_until.exchange(until);
+  if (before == Time{} || before >= now_ || until < now_) return;
+  node_.waker.wake_thread(kTellersLane);
+  wake_ranks();
+}
+
+void Control::wake_ranks() const {
+  for (const LocalRank& rank : node_.ranks) node_.waker.wake_rank(rank.queues->caller_bell);
+}
+
 void Control::raise(const Cause& cause) {
   node_.status.first_cause.offer(cause);
   node_.halt_lanes();
@@ -367,7 +380,7 @@ void Control::take_leave() {
 
 void Control::end(NodeStatus::Ending ending) {
   node_.status.ending.store(ending);
-  for (const LocalRank& rank : node_.ranks) node_.waker.wake_rank(rank.queues->caller_bell);
+  wake_ranks();
 }
 
 Duration Control::nap() const {

@@ -65,6 +65,8 @@ class Control {
   Duration verdict_age() const;
   int alarm_mtu() const;
   void show_age();
+  void allow_votes();
+  void wake_ranks() const;
   void raise(const Cause& cause);
   void settle();
   void take_leave();

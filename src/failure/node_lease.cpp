@@ -22,6 +22,7 @@ NodeLease::NodeLease(const Node& node, Time now)
       vitals_(node, now),
       overload_(node, clock_),
       circle_(node.index, node.job.nodes),
+      echo_(now),
       hops_(hops_to(node.index, node.job.nodes)),
       allowance_(node.job.join_limit - node.job.silence),
       hearing_(node.job.nodes),
@@ -87,6 +88,8 @@ void NodeLease::merge_table(const Heartbeat& heartbeat) {
   std::size_t index = heartbeat.head.first;
   for (Bytes rest = heartbeat.entries; const std::optional<Entry> entry = take<Entry>(rest);
        ++index) {
+    if (std::cmp_equal(index, node_.index) && heartbeat.head.has_halted == 0)
+      echo_.on_heard(heartbeat.date_of(*entry));
     if (index < proofs_.size()) {
       renew_proof(static_cast<int>(index), heartbeat.date_of(*entry),
                   *entry >> Heartbeat::kAgeBits);
@@ -167,6 +170,7 @@ bool NodeLease::renew_sign_of_life() {
   if (victim_heard_) return false;
   const Time before = std::exchange(sign_of_life_, vitals_.sign_of_life(clock_));
   if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);
+  if (node_.job.nodes != 1) echo_.on_sign(sign_of_life_, clock_);
   return sign_of_life_ - before > kUsualAge;
 }
 
@@ -200,6 +204,7 @@ void NodeLease::append_leaving_ranks(std::vector<Entry>& table) const {
 }
 
 void NodeLease::end_start_up() {
+  echo_.vouch_for(clock_.local());
   const Time floor = std::min(clock_.now(), Time(std::exchange(allowance_, {})));
   for (Time& proof : proofs_) proof = std::max(proof, floor);
   newest_ = std::max(newest_, floor);
@@ -251,6 +256,14 @@ bool NodeLease::is_unheard() const {
   if (victim_heard_ || allowance_ != Duration{} || queue() != Duration{}) return false;
   if (node_.job.nodes != 1 && !vitals_.is_hearing()) return vitals_.doubt() == doubt();
   return !is_suspended_ && age(node_.index) > kLongestLoss;
+}
+
+/// Any verdict waits for a node that was heard within the harmless time. One that has run ever
+/// since it was heard needs no such proof, since it halts by itself when the others give it up.
+Time NodeLease::votes_until() const {
+  if (node_.job.nodes == 1 || allowance_ != Duration{}) return kNever;
+  const Time heard = echo_.heard_at();
+  return std::max(heard + Limits(node_.job.silence).harmless, vitals_.awake_until(heard));
 }
 
 bool NodeLease::has_slow_reader() const {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "failure/circle.hpp"
+#include "failure/echo.hpp"
 #include "failure/heartbeat.hpp"
 #include "failure/limits.hpp"
 
@@ -47,6 +48,8 @@ class NodeLease {
   Duration age_while_heard(int node) const;
   /// Whether this node has lost its echo in a running job, and no queue explains that.
   bool is_unheard() const;
+  /// See NodeStatus::votes_until.
+  Time votes_until() const;
   /// Whether some contact may soon find the same of itself.
   bool misses_a_contact() const;
   /// The start-up allowance is not for an engine that has been heard, and has since fallen silent.
@@ -116,6 +119,7 @@ class NodeLease {
   Vitals vitals_;
   Overload overload_;
   Circle circle_;
+  Echo echo_;
   std::vector<int> hops_;  ///< By node.
   Duration allowance_;
   Vitals::Pause pause_;  ///< See Heartbeat::Head.

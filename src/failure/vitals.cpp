@@ -84,6 +84,15 @@ Duration Vitals::last_stall() const {
   return is_fresh(engine_.break_ended) ? engine_.break_ended - engine_.break_began : Duration{};
 }
 
+Time Vitals::awake_until(Time since) const {
+  const auto end_of = [&](const Run& run) {
+    return run.since > since ? since : run.until + kShortestOutage;
+  };
+  Time end = end_of(engine_);
+  for (const Rank& rank : ranks_) end = std::min(end, end_of(rank.run));
+  return end;
+}
+
 Time Vitals::sign_of_life(const JobClock& clock) {
   Run rest = engine_;
   const auto intersect = [&](const Run& run) {

@@ -40,6 +40,8 @@ class Vitals {
   /// The length of the stall from which the engine has just woken, or zero.
   Duration last_stall() const;
   Duration since_own_outage() const { return engine_.until - engine_.since; }
+  /// Until when the engine and all ranks are sure to have had no outage, counted from `since`.
+  Time awake_until(Time since) const;
 
   /// The time, on the job's clock, as of which the node can vouch for all its ranks. Each counts
   /// only when it ran together with all of the engine, while the node heard another. So faults that

@@ -132,6 +132,9 @@ struct NodeStatus {
   std::atomic<std::uint32_t> engine_must_die;
   alignas(kCacheLine) std::atomic<EngineBeat> beat;
   std::atomic<bool> is_unheard;  ///< Ranks then beat every kUrgentBeatPeriod.
+  /// Afterwards the node's ballots stand still, since the others may have given it up. It passes in
+  /// a long pause, and only a fresh echo moves it on. Zero before the control thread's first pass.
+  std::atomic<Time> votes_until;
   /// What to add to the node's clock to get the job's wall clock, which QueueMeter stamps with.
   alignas(kCacheLine) std::atomic<Duration> wall_offset;
   /// By node: full probes would show nothing now, and could fill a slow port, so only a few go.

@@ -1,5 +1,7 @@
 #include "vote/ballot.hpp"
 
+#include "base/silence.hpp"
+
 namespace landfall {
 namespace {
 
@@ -46,7 +48,15 @@ Ballot::Ballot(Host host, const std::vector<VoteMessage>& inbox, Time now)
   entry_due_ = is_urgent ? now : now + host_.node.job.small_step();
 }
 
+/// The pass may have begun before a pause, and a member have entered after it.
+bool Ballot::may_be_given_up(Time now) const {
+  const Time until = host_.node.status.votes_until.load();
+  return until != Time{} && std::max(now, host_.slot.sum.last_entered_at) > until;
+}
+
 bool Ballot::advance(Time now) {
+  deadline_ = now + kBeatPeriod;
+  if (may_be_given_up(now)) return false;
   deadline_ = now + kLookPeriod;
   if (!log_.has_room()) return false;
   if (confirmation_) return run_confirmation();

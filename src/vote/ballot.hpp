@@ -44,6 +44,7 @@ class Ballot {
   bool has_shown_decision() const { return has_shown_decision_; }
 
  private:
+  bool may_be_given_up(Time now) const;
   bool run_entry_vote(Time now);
   bool run_commit_vote(Time now);
   bool run_confirmation();

@@ -154,6 +154,13 @@ add_last_thread_test(ExitsWithATimeline "the last exit handler ran" static abort
 set_tests_properties(system.LastThread.ExitsWithATimeline PROPERTIES
                      ENVIRONMENT LANDFALL_TIMELINE=${CMAKE_CURRENT_BINARY_DIR}/last_thread.json)
 
+add_executable(woken_rank woken_rank.cpp)
+target_link_libraries(woken_rank PRIVATE landfall)
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+add_test(NAME system.WokenNode COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_woken_node.py)
+set_tests_properties(system.WokenNode PROPERTIES LABELS "system;no-sanitizer" TIMEOUT 300
+  ENVIRONMENT "PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch")
+
 # Under the other ABI of std::string, a Bootstrap of the program's own must not compile.
 add_test(NAME system.old_string_abi
          COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -D_GLIBCXX_USE_CXX11_ABI=0

@@ -50,6 +50,31 @@ TEST_F(LeaseOfNode, IsRenewedByNewHeartbeatsAndNotByCopies) {
   EXPECT_TRUE(is_alarmed());
 }
 
+TEST_F(LeaseOfNode, LetsNoBallotGoOnAfterALongPauseUntilItsEchoIsFresh) {
+  const auto echo = [&](Time date, bool has_halted) {
+    lease_.renew_sign_of_life();
+    Heartbeat::Head head{lease_.clock().reading(), date, {}, 0, 1};
+    head.has_halted = has_halted ? 1 : 0;
+    const std::vector ages(3, Heartbeat::age_entry(head.sent.job - date));
+    EXPECT_TRUE(lease_.on_heartbeat(1, Heartbeat::write(head, ages, 1024)[0]));
+  };
+  const auto echo_afresh = [&] { echo(lease_.clock().now(), false); };
+  for (const bool engine_runs : {false, true}) {
+    run(10s, echo_afresh);
+    EXPECT_GT(lease_.votes_until(), fake_.now + 1s);
+    EXPECT_LE(lease_.votes_until(), fake_.now + 2s);
+    const Time before = lease_.clock().now();
+    engine_runs ? run(
+                      1min, [] {}, false)
+                : void(fake_.now += 1min);
+    run(500ms, [&] { echo(before, false); });
+    run(500ms, [&] { echo(lease_.clock().now(), true); });
+    EXPECT_LT(lease_.votes_until(), fake_.now);
+    run(100ms, echo_afresh);
+    EXPECT_GT(lease_.votes_until(), fake_.now) << "a job that was suspended as a whole resumes";
+  }
+}
+
 TEST_F(LeaseOfNode, CountsTwoSecondsInWhichItsRanksWerePausedAndItHeardNobody) {
   run(10s, [&] { lease_.on_heartbeat(1, heartbeat()); });
   run(
