@@ -47,7 +47,7 @@ The three in bold. None loses on either machine beyond the noise.
 - Sending each train at once is about as good as the shared room. But it would let datagrams leave in the middle of a pass, before the lane knows whether a landing has failed.
 - The library now changes the program's pages, though not their contents. So it takes only 2 MiB stretches that the process has to itself in full, which
   costs no memory. It heeds `MADV_NOHUGEPAGE` and an administrator's `never`, and stops once Linux finds no huge page.
-- It moves them at the second loan. In a virtual machine that can take 10 ms a page, so a buffer that is used only a few times loses.
+- It moves them from the second loan on, [a few at a time](bugs/huge-pages-stall-a-step.md).
 
 **The program's own loops gain too.** Preloaded CaNS at 4×4 went from 240 and 202 ms a step to 189 and 154, where plain MPI took 241 and 214. That is no merit of
 the exchange: on a machine that gives huge pages always, both would have it. 2DECOMP&FFT gained 5%, and ecTrans nothing that two runs can show.

@@ -13,6 +13,10 @@ namespace {
 constexpr std::uint64_t kLeastLoan = 256 << 10;
 /// Moving a larger page would hold up a step for too long.
 constexpr std::uint64_t kLargestPage = 2 << 20;
+/// Moves take one part of the time in so many, which is the least that huge pages have gained.
+constexpr int kTimePerMoveTime = 32;
+/// They may take this long at once, so that quick ones need few steps.
+constexpr Duration kLongestBurst = std::chrono::milliseconds(10);
 
 /// MADV_COLLAPSE itself ignores an administrator's `never`.
 std::uint64_t allowed_page_bytes() {
@@ -26,7 +30,8 @@ std::uint64_t allowed_page_bytes() {
 
 }  // namespace
 
-HugePages::HugePages() : page_bytes_(allowed_page_bytes()) {}
+HugePages::HugePages(std::function<Time()> clock)
+    : clock_(std::move(clock)), page_bytes_(allowed_page_bytes()) {}
 
 void HugePages::on_lent(const Extent& addresses) {
   if (addresses.bytes < kLeastLoan) return;
@@ -35,7 +40,7 @@ void HugePages::on_lent(const Extent& addresses) {
   for (std::uint64_t at = addresses.offset; at < end && page_bytes_ != 0;) {
     const Extent page{at - at % page_bytes_, page_bytes_};
     const auto [first, is_new] = first_loans_.try_emplace(page.offset, at);
-    if (!is_new && first->second == at) {
+    if (!is_new && first->second == at && clock_() >= next_move_at_) {
       first->second = kTried;
       collapse(page);
     }
@@ -45,9 +50,12 @@ void HugePages::on_lent(const Extent& addresses) {
 
 void HugePages::collapse(const Extent& page) {
   if (!all_pages_are(open_page_map(), page, PageState::unshared)) return;
+  const Time began = clock_();
   // A search that finds no huge page is slow, and the next would be too.
   if (madvise(reinterpret_cast<void*>(page.offset), page.bytes, kCollapse) != 0 && errno == ENOMEM)
     page_bytes_ = 0;
+  next_move_at_ = std::max(next_move_at_, began - kTimePerMoveTime * kLongestBurst) +
+                  kTimePerMoveTime * (clock_() - began);
 }
 
 }  // namespace landfall

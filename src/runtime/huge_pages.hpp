@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <unordered_map>
 
+#include "base/clock.hpp"
 #include "base/extent.hpp"
 
 namespace landfall {
@@ -12,13 +14,14 @@ namespace landfall {
 /// journal/huge-pages.md.
 ///
 /// It takes only stretches in which the process already has every page to itself, so the program
-/// needs no more memory than before.
+/// needs no more memory than before. The moves get a small share of the time, since one can take
+/// a tenth of a second in a virtual machine whose host must first supply the memory.
 class HugePages {
  public:
   /// MADV_COLLAPSE, of Linux 6.1, which older headers lack.
   static constexpr int kCollapse = 25;
 
-  HugePages();
+  explicit HugePages(std::function<Time()> clock = clock_now);
 
   void on_lent(const Extent& addresses);
 
@@ -27,7 +30,9 @@ class HugePages {
 
   void collapse(const Extent& page);
 
+  std::function<Time()> clock_;
   std::mutex mutex_;
+  Time next_move_at_;
   std::uint64_t page_bytes_;  ///< 0 if the machine gives none.
   /// By page: where the first loan in it began, or kTried.
   std::unordered_map<std::uint64_t, std::uint64_t> first_loans_;

@@ -57,7 +57,9 @@ class HugePagesTest : public testing::Test {
 
   void* mapping_ = nullptr;
   std::span<std::byte> bytes_;
-  HugePages pages_;
+  Time now_{std::chrono::hours(1)};
+  Duration tick_{};  ///< What passes with each look at the clock, and so with each move.
+  HugePages pages_{[this] { return now_ += tick_; }};
 };
 
 TEST_F(HugePagesTest, TheSecondLoanMovesThePagesThatItTouchesAndKeepsTheirBytes) {
@@ -68,6 +70,16 @@ TEST_F(HugePagesTest, TheSecondLoanMovesThePagesThatItTouchesAndKeepsTheirBytes)
   lend(buffer);
   EXPECT_EQ(bytes_of("AnonHugePages"), 2 * kPage);
   EXPECT_EQ(std::ranges::count(bytes_, kFilling), kBytes);
+}
+
+TEST_F(HugePagesTest, SlowMovesAreSpreadOverLaterLoans) {
+  tick_ = std::chrono::milliseconds(100);
+  fill();
+  for (int loan = 0; loan < 3; ++loan) lend(bytes_);
+  EXPECT_EQ(bytes_of("AnonHugePages"), kPage);
+  now_ += std::chrono::seconds(5);
+  lend(bytes_);
+  EXPECT_EQ(bytes_of("AnonHugePages"), 2 * kPage);
 }
 
 TEST_F(HugePagesTest, SmallLoansAndTwoPartsOfOneMoveNothing) {
