@@ -240,20 +240,30 @@ void Control::send_heartbeat(std::span<const int> nodes) {
   post(Kind::obituary, nodes, decision);
 }
 
+/// A member that answers, but learns nothing in several round trips, is not getting the steps.
+bool Control::has_lost_patience() const {
+  const Duration silence = node_.job.silence;
+  const Duration patience =
+      std::max(is_slow() ? silence : Duration{}, agreement_.pace().stretched(silence / 3));
+  return now_ - agreement_.changed_at() > patience + 4 * lease_.queue();
+}
+
+/// Until the others fall silent, a missing echo does not show that they have settled without us.
+bool Control::awaits_echo() const {
+  return is_slow() && !has_lost_patience() && now_ - heard_at_ < longest_gap() &&
+         agreement_.awaits_echo();
+}
+
 /// Where the deadline and a decision that is still on its way conflict, the error waits.
 bool Control::awaits_news() const {
   if (!agreement_.raised()) return false;
-  // A member that answers, but learns nothing in several round trips, is not getting the steps.
-  const Duration silence = node_.job.silence;
+  if (has_lost_patience()) return false;
+  if (awaits_echo()) return true;
   const FloodPace& pace = agreement_.pace();
-  const Duration patience = std::max(is_slow() ? silence : Duration{}, pace.stretched(silence / 3));
-  if (now_ - agreement_.changed_at() > patience + 4 * lease_.queue()) return false;
   // Once the queue has drained, a member that stays silent for longer than is harmless is lost.
   const Duration lull = std::max(kFloodsOfALull * pace.period(),
                                  std::min(kFloodsOfALull * pace.slowest(), limits_.harmless));
   if (is_choked() && now_ - agreement_.progressed_at() < lull + 2 * agreement_.lag()) return true;
-  // Until the others fall silent, a missing echo does not show that they have settled without us.
-  if (is_slow() && now_ - heard_at_ < longest_gap() && agreement_.awaits_echo()) return true;
   // Under loss the alarm may come only with the lease, which leaves less than a round trip.
   const bool was_heard = lease_.age(node_.index) < limits_.harmless;
   if (was_heard && !agreement_.is_heard() && now_ - raised_at_ < kLongestGap) return true;
@@ -311,6 +321,12 @@ void Control::raise(const Cause& cause) {
   node_.halt_lanes();
   raised_at_ = now_;
   std::vector<int> in_touch = lease_.in_touch_within(limits_.harmless);
+  if (overflow_meter_.overflow(now_) > limits_.starvation) {
+    // A port that drops from so long a queue may have hidden any node for seconds.
+    for (int node = 0; node < node_.job.nodes; ++node) {
+      if (node != cause.node) in_touch.push_back(node);
+    }
+  }
   // The verdict would wait for a dead engine until its deadline.
   if (cause.code == Code::engine_lost) std::erase(in_touch, cause.node);
   agreement_.raise(cause, in_touch, now_);
@@ -337,6 +353,7 @@ void Control::settle() {
   if (is_far || (is_near_deadline_ && is_asking_slow))
     agreement_.volunteer(FailureAgreement::kManySteps);
   agreement_.spare_the_network(lease_.overload().long_queue() != Duration{});
+  agreement_.set_distant(lease_.slowness() == Slowness::distant);
   // No news is on its way, and 0.2 s are left for the signatures to spread.
   if (age > limits_.lease) agreement_.sign();
   const FailureAgreement::Send send = [&](int node, Bytes alarm) {
@@ -345,7 +362,9 @@ void Control::settle() {
   const bool stands = agreement_.poll(now_, send);
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined()) return;
-    const bool settles = stands || age >= limits_.verdict;
+    // Without an echo, this node would drop a decision that the others have taken from it.
+    const bool settles =
+        (stands && (agreement_.is_left_out() || !awaits_echo())) || age >= limits_.verdict;
     // An engine that is heard drops no decision. Its ranks need them if it is late at the deadline.
     if (settles ||
         (is_near_deadline_ && agreement_.is_heard() && !std::exchange(has_published_, true)))

@@ -60,6 +60,8 @@ class Control {
   void send_heartbeat(std::span<const int> nodes);
   bool is_choked() const { return agreement_.pace().is_choked(); }
   bool is_slow() const { return lease_.slowness() != Slowness::none; }
+  bool has_lost_patience() const;
+  bool awaits_echo() const;
   bool awaits_news() const;
   Duration longest_gap() const;
   Duration verdict_age() const;

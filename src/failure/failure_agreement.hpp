@@ -59,6 +59,8 @@ class FailureAgreement {
   void sign();
   /// The floods may be waiting in a long queue.
   void spare_the_network(bool is_queued) { sender_.spare_the_network(is_queued); }
+  /// A round trip may take longer than the verdict has.
+  void set_distant(bool is_distant) { sender_.set_distant(is_distant); }
   /// Floods when that is due. True once the verdict stands, and the others have had time to see so.
   bool poll(Time now, const Send& send);
   /// This node has settled, so the others need not wait for it to hold their state.
@@ -73,6 +75,7 @@ class FailureAgreement {
   /// Whether no flood has been echoed yet, though this node has a decision that is not confirmed,
   /// or lacks one that may have to be relayed.
   bool awaits_echo() const;
+  bool is_left_out() const { return is_left_out_; }
   /// Whether some flood has been echoed.
   bool is_heard() const;
   /// Whether every member has echoed a flood itself.

@@ -41,6 +41,7 @@ class FloodPace {
   }
 
   bool is_choked() const { return slowest_ != Duration{}; }
+  bool sees_no_queue() const { return !is_choked() && drain_ == kUsualPeriod; }
   Duration period() const { return is_choked() ? drain_ : kUsualPeriod; }
   /// The longest period that any engine has had, or zero unless the verdict is choked.
   Duration slowest() const { return slowest_; }

@@ -77,6 +77,7 @@ void VerdictSender::on_read(int node, const Alarm& alarm) {
   if (!alarm.state || alarm.summary.serial <= contact.newest.serial) return;
   contact.is_lossy |=
       alarm.summary.serial > contact.newest.serial + 1 || alarm.summary.is_lossy != 0;
+  if (contact.newest.serial == 0) contact.before_echo = contact.serial;
   contact.newest = alarm.summary;
   contact.heard_with = contact.serial;
   contact.digest = alarm.state->digest;
@@ -175,6 +176,10 @@ void VerdictSender::flood(const Verdict& verdict, Time now, const Send& send) {
     if (is_first(node)) send_summary(verdict, node, false, send);
   }
   send_in_turn(verdict, nodes, Choice::due, room, send);
+  // On a long path, word of a loss would come too late. Without a queue, a repeat delays nothing.
+  if (is_distant_ && pace_.sees_no_queue()) {
+    for (const int node : nodes) send_steps(verdict, node, Choice::earlier, send);
+  }
   for (const int node : nodes) {
     if (!is_first(node)) send_summary(verdict, node, false, send);
   }
@@ -279,6 +284,7 @@ std::size_t VerdictSender::send_steps(const Verdict& verdict, int node, Choice c
     const bool is_one_of_few = (fate.is_asked ? verdict.asked : count) <= kFewSteps &&
                                !pace_.is_choked() && delivery.flood != floods_;
     if (choice == Choice::due && !is_new && !is_lost && !is_one_of_few) continue;
+    if (choice == Choice::earlier && delivery.flood == floods_) continue;
     if (choice == Choice::needed && (word != Word::decision || !fate.is_asked)) continue;
 
     const std::size_t before = steps.size();
@@ -314,6 +320,11 @@ void VerdictSender::withdraw(const Verdict& verdict, const Send& send) {
     contact.deliveries.resize(verdict.fates.size());
     for (int left = contact.has_spoken ? kPartingDatagrams : 0; left > 0; --left)
       send_steps(verdict, node, Choice::needed, send);
+    // A contact that gets no echo drops its unconfirmed decisions, which this node may have taken.
+    const bool may_lack_echo = contact.newest.serial != 0 && contact.newest.is_last == 0 &&
+                               contact.newest.echo <= contact.before_echo;
+    for (int left = may_lack_echo ? kPartingDatagrams : 0; left > 0; --left)
+      send_summary(verdict, node, true, send);
   }
 }
 

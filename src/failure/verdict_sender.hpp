@@ -45,6 +45,7 @@ class VerdictSender {
   void hurry(bool is_near_deadline) { hurries_ = is_near_deadline; }
   /// The floods may be waiting in a long queue.
   void spare_the_network(bool is_queued) { is_queued_ = is_queued; }
+  void set_distant(bool is_distant) { is_distant_ = is_distant; }
   void flood_at(Time time) { next_flood_ = std::min(next_flood_, time); }
   void flood_soon();
   /// Floods if that is due.
@@ -82,11 +83,12 @@ class VerdictSender {
     int version_sent = 0;
     std::uint32_t serial = 0;
     Alarm::Summary newest;
-    std::uint32_t heard_with = 0;  ///< What `serial` was when `newest` came.
-    std::uint64_t digest = 0;      ///< Of the state that came with `newest`.
-    Duration queueing{};           ///< See Alarm::Summary.
-    Alarm::Receipts receipts;      ///< For its steps.
-    std::uint32_t number = 0;      ///< Of the last datagram of steps to it.
+    std::uint32_t heard_with = 0;   ///< What `serial` was when `newest` came.
+    std::uint32_t before_echo = 0;  ///< The same when its first summary came.
+    std::uint64_t digest = 0;       ///< Of the state that came with `newest`.
+    Duration queueing{};            ///< See Alarm::Summary.
+    Alarm::Receipts receipts;       ///< For its steps.
+    std::uint32_t number = 0;       ///< Of the last datagram of steps to it.
     std::deque<Unconfirmed> unconfirmed;
     std::vector<Delivery> deliveries;  ///< In the order of the fates.
     std::size_t next_step = 0;         ///< Steps take turns, so that none is always last.
@@ -95,7 +97,8 @@ class VerdictSender {
   };
 
   /// Which of the steps that a contact lacks are to go. A decision is needed if it was asked for.
-  enum class Choice : std::uint8_t { due, all, needed };
+  /// `earlier` is all but those that the present flood has carried.
+  enum class Choice : std::uint8_t { due, earlier, all, needed };
 
   void choose_sources(const Verdict& verdict, Time now);
   std::optional<int> next_source(const Verdict& verdict, std::size_t index);
@@ -118,6 +121,7 @@ class VerdictSender {
   Random random_;
   bool hurries_ = false;
   bool is_queued_ = false;
+  bool is_distant_ = false;
   bool has_lost_steps_ = false;
   std::size_t floods_ = 0;
   Time last_flood_;

@@ -559,10 +559,11 @@ void run_long_confirmation(std::uint64_t /*seed*/, Dice& dice, const Player& pla
 }
 
 /// The holder of a decision may settle before it can learn that the decision was lost.
+template <int kPercent>
 void run_lossy_confirmation(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_long_confirmation(dice);
   scenario.weather.delay = 500ms + dice.up_to(1s);
-  scenario.weather.loss = 0.05;
+  scenario.weather.loss = kPercent / 100.0;
   play(scenario);
 }
 
@@ -1116,7 +1117,8 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"long_path", 5000, run_long_path},
     {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
     {"long_confirmation", 3000, run_long_confirmation},
-    {"lossy_confirmation", 2000, run_lossy_confirmation, kLate, 14},
+    {"lossy_confirmation", 2000, run_lossy_confirmation<5>, kLate, 14},
+    {"lossy_confirmation_20", 2000, run_lossy_confirmation<20>, kLate, 6},
     {"starved_verdict", 3000, run_starved_verdict, kLate, 3},
     {"far_apart", 200, run_far_apart},
     {"lost_contacts", 1000, run_lost_contacts},
