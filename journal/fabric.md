@@ -20,7 +20,7 @@ The teller keeps the endpoint on the socket. With one endpoint for both carriers
 | Where do the accounts travel? | In the 32 bits of completion data | In a frame's header, a spoilt frame would leave a gap or lose a return, and stall the ring for good. |
 | Slots or cells? | 512 cells to a ring | A slot for a whole train takes 64 KiB even for an acknowledgment. Four of them for 255 peers and 16 lanes are 1 GiB. |
 | What does the card read from? | A mirror of each ring | In a shared pool, writes to a paused peer would hold up those to others. |
-| A failed completion | Counts as a wait that nothing ends, so the alarm comes after 3 s | An alarm at once would race with the true cause when a peer dies, and could fail a job whose peer has just left. |
+| A failed completion | Counts as a wait that only a new connection ends, so the alarm comes after 3 s | An alarm at once would race with the true cause when a peer dies, and could fail a job whose peer has just left. |
 
 ## Wrong guesses
 
@@ -37,6 +37,7 @@ The teller keeps the endpoint on the socket. With one endpoint for both carriers
 
 TCP resends after about 0.2, 0.6, 1.4 and 3.1 s, so a cut of 2 s would meet the limit of 3 s. Landfall cannot reach the provider's sockets to hurry them. A wait on the fabric
 therefore counts from 0.8 s later. The slowest error in 5,000 schedules of `dead_fabric` came after 4.64 s, so there is little room for more.
+That does not cover cuts in turn, so links over `tcp` are also [renewed](bugs/short-cuts-end-fabric-job.md).
 
 ## Locked memory
 

@@ -62,7 +62,8 @@ bool Transfer::advance(bool all_entered, Time now) {
   });
   if (mover_) mover_->advance(unseen_.empty(), now);
   taken += std::erase_if(proxies_, [&](int index) { return take_relay(index); });
-  return lands || taken != 0;
+  // A neighbour that lacks the block that this rank expects wakes nobody. The vote will.
+  return lands || (taken != 0 && !has_failed_);
 }
 
 void Transfer::show_landing() {

@@ -8,8 +8,8 @@
 
 namespace landfall {
 
-/// A card resends by itself, at intervals that double, so its link comes back well after a cut has
-/// ended. A fabric therefore gets this much beyond the silence limit. More would make errors late.
+/// After a cut both ends must connect anew, and probes wait behind the data in a ring.
+/// A fabric therefore gets this much beyond the silence limit. More would make errors late.
 inline constexpr Duration kCardsPatience = std::chrono::milliseconds(800);
 
 /// One of libfabric's providers, such as "verbs;ofi_rxm". It ends with a zero.

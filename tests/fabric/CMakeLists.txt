@@ -38,7 +38,13 @@ add_fabric_fault_test(bulk_pause_engine_2s 3 LABELS no-sanitizer)
 add_fabric_fault_test(bulk_wake_engine_while_settling 4 LABELS no-sanitizer)
 add_fabric_fault_test(bulk_withdraw 5 LABELS no-sanitizer)
 
-foreach(class StartUp Engines Brinewave DeadPort FailedWrite)
+foreach(class StartUp Engines Brinewave DeadPort ShortCut StuckConnections BrokenConnections
+              FailedWrite)
   add_fabric_test(${class} LABELS no-sanitizer
                   COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_fabric.py ${class})
+endforeach()
+
+foreach(class Strangers FirstWrite Descriptors)
+  add_fabric_test(${class} LABELS no-sanitizer
+                  COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_tcp.py ${class})
 endforeach()

@@ -140,14 +140,15 @@ class Brinewave(FabricTest):
 class LinkTest(FabricTest):
     """Two nodes, whose fabric can be cut while their datagrams pass."""
 
-    def start_nodes(self):
+    def start_nodes(self, options=""):
         if IS_VERBS:
             # Before the traffic starts, since a new qdisc may refuse a packet.
             shell("tc qdisc replace dev link0 root netem")
         self.addCleanup(self.heal)
         self.nodes = [
             self.launch_node(node, f"--nodes 2 --lanes 1 --port {self.port + 8} {FABRIC} "
-                             f"--interface {card}", lab.TRAFFIC, 1 << 20, lab.UNTIL_STOPPED)
+                             f"--interface {card} {options}", lab.TRAFFIC, 1 << 20,
+                             lab.UNTIL_STOPPED)
             for node, card in enumerate(CARDS)]
 
     def await_rounds(self):
@@ -166,6 +167,12 @@ class LinkTest(FabricTest):
 
     def heal(self):
         shell("tc qdisc change dev link0 root netem loss 0%" if IS_VERBS else "nft flush ruleset")
+
+    def expect_success(self):
+        self.await_rounds()
+        (self.folder / "stop").touch()
+        for node in self.nodes:
+            self.succeeds(node)
 
     def expect_errors_within_5_s(self, pattern):
         began = time.monotonic()
@@ -190,10 +197,64 @@ class ShortCut(LinkTest):
         self.cut()
         time.sleep(2)
         self.heal()
+        self.expect_success()
+
+
+class CutsInTurn(LinkTest):
+    """It counts on free cores in each respite, so it is not in CTest."""
+
+    def test_are_harmless(self):
+        self.start_nodes()
         self.await_rounds()
-        (self.folder / "stop").touch()
-        for node in self.nodes:
-            self.succeeds(node)
+        for _ in range(5):
+            self.cut()
+            time.sleep(2)
+            self.heal()
+            time.sleep(0.6)
+        self.expect_success()
+
+
+class StuckConnections(LinkTest):
+    """As if TCP had backed off for ever: only new connections pass."""
+
+    def test_are_replaced_again_and_again(self):
+        self.start_nodes()
+        shell("nft 'table ip t { chain c { type filter hook input priority 0; }; }'")
+        for _ in range(3):
+            self.await_rounds()
+            flows = subprocess.check_output(
+                ["ss", "-Hnt", "state", "established",
+                 f"dport >= :{self.port + 8} and dport <= :{self.port + 16}"], text=True)
+            ports = ",".join(line.split()[2].rpartition(":")[2] for line in flows.splitlines())
+            shell(*(f"nft 'add rule ip t c tcp {end} {{ {ports} }} drop'"
+                    for end in ("sport", "dport")))
+        self.expect_success()
+
+
+class BrokenConnections(LinkTest):
+    def test_are_replaced_after_a_reset_amid_the_traffic(self):
+        self.start_nodes()
+        for _ in range(3):
+            self.await_rounds()
+            shell("nft 'flush ruleset; table ip t { chain c { type filter hook input priority 0;"
+                  f" tcp sport != {self.port} tcp dport != {self.port} ip length > 1000"
+                  " limit rate 1/day burst 1 packets counter reject with tcp reset; }; }'")
+            wait_for(lambda: "packets 0" not in subprocess.getoutput("nft list ruleset"), "a reset")
+        self.expect_success()
+
+    def test_are_an_error_if_the_new_ones_are_reset_too(self):
+        self.start_nodes()
+        self.await_rounds()
+        self.filter("ip length > 1000 reject with tcp reset")
+        self.expect_errors_within_5_s("on the fabric")
+
+    def test_are_replaced_where_large_packets_vanish(self):
+        self.start_nodes()
+        self.await_rounds()
+        self.addCleanup(shell, "ip link set lo gso_max_segs 65535")
+        shell("ip link set lo gso_max_segs 1")
+        self.filter("ip length > 1280 drop")
+        self.expect_success()
 
 
 class FailedWrite(LinkTest):

@@ -192,10 +192,10 @@ plant(small_grant_is_not_told CAUGHT_AS "nothing moved" SUITES prompt EDITS
 # The rings of a fabric.
 
 plant(ring_is_written_before_it_is_read CAUGHT_AS "rings: .* writes over" SUITES fabric EDITS
-      transport/fabric/ring_writer.cpp "std::min(returned(), unsent)" "unsent")
+      transport/fabric/ring_writer.cpp "std::min(returned(), oldest)" "std::max(oldest, next() ? next()->position : end_)")
 
 plant(mirror_is_reused_before_it_is_sent CAUGHT_AS "rings: .* had yet to read" SUITES fabric EDITS
-      transport/fabric/ring_writer.cpp "std::min(returned(), unsent)" "returned()")
+      transport/fabric/ring_writer.cpp "std::min(returned(), oldest)" "0 * oldest + returned()")
 
 plant(late_write_of_a_card_is_believed CAUGHT_AS "P[1235]" SUITES spoilt_rings EDITS
       transport/udp/wire.cpp "extend(seed_for(node, thread), bytes.first(size).subspan(sizeof header.crc)) == header.crc" "true")

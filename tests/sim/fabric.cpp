@@ -7,9 +7,6 @@ namespace {
 
 using Kind = FabricCard::Event::Kind;
 
-/// A card tries a cut link again after twice as long each time, but at least this often.
-constexpr Duration kLongestRetry = 500ms;
-
 }  // namespace
 
 std::span<const FabricCard::Event> Fabric::Port::poll() {
@@ -54,6 +51,26 @@ bool Fabric::post(Port& source, const FabricCard::Write& write) {
   const Time connected_at =
       source.connected_at_.try_emplace(write.peer, stage_.now() + dice.up_to(2ms)).first->second;
   if (stage_.now() < connected_at || dice.chance(stage_.scenario.weather.stall)) return false;
+  start(source, write);
+  return true;
+}
+
+/// A connection takes two round trips, and one that is begun during a cut never stands.
+bool Fabric::post_anew(Port& source, const FabricCard::Write& write) {
+  const bool is_cut = network_.find_fabric_cut(source.node_, write.peer) != nullptr ||
+                      network_.find_fabric_cut(write.peer, source.node_) != nullptr;
+  const Time stands_at = is_cut ? kNever : stage_.now() + 4 * stage_.scenario.weather.delay;
+  const auto stands = [&](auto& spare) {
+    return spare.try_emplace(write.peer, stands_at).first->second <= stage_.now();
+  };
+  if (std::ranges::none_of(source.spares_, stands)) return false;
+  for (auto& spare : source.spares_) spare[write.peer] = kNever;
+  ++source.connection_[write.peer];
+  start(source, write);
+  return true;
+}
+
+void Fabric::start(Port& source, const FabricCard::Write& write) {
   stage_.record("node {} lane {} writes {} bytes to {} at {}: label {:x}", source.node_,
                 source.lane_, write.bytes, write.peer, write.to, write.label);
 
@@ -61,34 +78,45 @@ bool Fabric::post(Port& source, const FabricCard::Write& write) {
   if (!fits(write.from, write.bytes, source.memory().size()) ||
       !fits(write.to, write.bytes, target.memory().size()))
     throw Violation("rings: node {} writes beyond a card's memory", source.node_);
-  if (const Extent place{write.to, write.bytes}; place.bytes != RingLayout::kSpareBytes) {
+  const Bytes bytes = source.memory().subspan(write.from, write.bytes);
+  const int connection = source.connection_[write.peer];
+  const Packet head(bytes.begin(), bytes.begin() + sizeof(FrameHead));
+  const bool is_repeated =
+      std::exchange(source.heads_[{write.peer, write.to}], head) == head && connection != 0;
+  if (const Extent place{write.to, write.bytes}; place.bytes != RingLayout::kWordBytes) {
     for (const Port::Unread& unread : target.unread_) {
-      if (overlap(unread.place, place))
+      if (overlap(unread.place, place) && (!is_repeated || unread.label != write.label))
         throw Violation("rings: node {} writes over what {} has yet to read", source.node_,
                         write.peer);
     }
-    target.unread_.push_back({place, write.label});
+    if (!is_repeated) target.unread_.push_back({place, write.label});
   }
-  const Bytes bytes = source.memory().subspan(write.from, write.bytes);
-  const Transfer transfer{&source, &target, write, {bytes.begin(), bytes.end()}, stage_.now()};
+  const Transfer transfer{&source,      &target,   write, {bytes.begin(), bytes.end()},
+                          stage_.now(), connection};
   after(draw_delay(), [this, transfer] { depart(transfer); });
-  return true;
 }
 
 void Fabric::depart(const Transfer& transfer) {
   Port& source = *transfer.source;
   const FabricCard::Write& write = transfer.write;
   // Later writes wait for the same try as the first that was lost.
-  Time& retry_at = source.retry_at_[write.peer];
+  Time& retry_at = source.retry_at_[{write.peer, transfer.connection}];
   if (const Fault* cut = network_.find_fabric_cut(source.node_, write.peer)) {
+    if (cut->fails_writes && transfer.is_abandoned()) return;
     if (cut->fails_writes) return source.report({Kind::failed, write.peer, write.label, "cut"});
     if (retry_at <= stage_.now())
-      retry_at =
-          stage_.now() + std::clamp<Duration>(stage_.now() - transfer.posted, 10ms, kLongestRetry);
+      retry_at = stage_.now() + std::clamp<Duration>(stage_.now() - transfer.posted, 10ms,
+                                                     stage_.scenario.longest_retry);
   }
   if (stage_.now() < retry_at)
     return after(retry_at - stage_.now(), [this, transfer] { depart(transfer); });
   const Duration way = stage_.scenario.weather.delay;
+  if (transfer.is_abandoned()) {
+    Transfer late = transfer;
+    if (stage_.dice.chance(0.5))
+      std::memcpy(late.bytes.data(), &source.memory()[write.from], write.bytes);
+    return after(way, [this, late] { land(late); });
+  }
   // Some cards say so once they have read a write. Others may read it again until it is
   // acknowledged.
   after(stage_.dice.one_of({0, 2}) * way + draw_delay(), [transfer] { complete(transfer); });
@@ -98,7 +126,10 @@ void Fabric::depart(const Transfer& transfer) {
 void Fabric::complete(const Transfer& transfer) {
   Port& source = *transfer.source;
   const FabricCard::Write& write = transfer.write;
-  if (std::memcmp(transfer.bytes.data(), &source.memory()[write.from], write.bytes) != 0)
+  if (transfer.is_abandoned()) return;
+  // A return may carry a later total than its label.
+  if (write.bytes != RingLayout::kWordBytes &&
+      std::memcmp(transfer.bytes.data(), &source.memory()[write.from], write.bytes) != 0)
     throw Violation("rings: node {} has changed what its card had yet to read", source.node_);
   source.report({Kind::sent, write.peer, write.label});
 }

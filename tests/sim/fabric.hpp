@@ -10,7 +10,8 @@
 namespace landfall::sim {
 
 /// The cards of all lanes. They reorder writes, read their source late, land in two parts, store
-/// old bytes again seconds later, and go on while their engines are paused.
+/// old bytes again seconds later, and go on while their engines are paused. An abandoned
+/// connection still delivers its writes, with the bytes that it was given or with later ones.
 ///
 /// It also judges the rings, whose errors the protocol's checksums and resends would hide.
 class Fabric final : Actor {
@@ -29,6 +30,11 @@ class Fabric final : Actor {
     std::span<std::byte> memory() override { return memory_.bytes(); }
     bool write(const Write& write) override { return fabric_.post(*this, write); }
     std::span<const Event> poll() override;
+    void open_spare() override { spares_.emplace_back(); }
+    bool write_anew(const Write& write, bool /*with_small_packets*/) override {
+      return fabric_.post_anew(*this, write);
+    }
+    void close_spares() override { spares_.clear(); }
     bool has_events() const { return !events_.empty(); }
 
    private:
@@ -52,7 +58,13 @@ class Fabric final : Actor {
     std::list<Unread> unread_;
     // By peer.
     std::map<int, Time> connected_at_;
-    std::map<int, Time> retry_at_;
+    std::map<int, int> connection_;  ///< Counts the renewals.
+    /// By peer and connection.
+    std::map<std::pair<int, int>, Time> retry_at_;
+    /// By peer and place in its memory: the head of the last frame, which tells a repeated one.
+    std::map<std::pair<int, std::size_t>, Packet> heads_;
+    /// By peer, when a spare's connection will stand. Never, once it has been used.
+    std::vector<std::map<int, Time>> spares_;
   };
 
   Port& add_port(int node, int lane, std::size_t bytes, const std::function<void()>& on_event);
@@ -64,6 +76,9 @@ class Fabric final : Actor {
     FabricCard::Write write;
     Packet bytes;
     Time posted;
+    int connection;
+
+    bool is_abandoned() const { return connection != source->connection_[write.peer]; }
   };
 
   void act() override;
@@ -71,6 +86,8 @@ class Fabric final : Actor {
   Duration draw_delay();
 
   bool post(Port& source, const FabricCard::Write& write);
+  bool post_anew(Port& source, const FabricCard::Write& write);
+  void start(Port& source, const FabricCard::Write& write);
   void depart(const Transfer& transfer);
   static void complete(const Transfer& transfer);
   void land(const Transfer& transfer);

@@ -62,6 +62,31 @@ void run_dead_fabric(std::uint64_t seed, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+void run_fabric_cuts(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_rough_job(dice, 3);
+  scenario.longest_retry = 120s;
+  scenario.must_succeed = true;
+  // Abandoned writes land while the job goes on.
+  scenario.work = Work::mixed;
+  scenario.rounds = 12;
+  scenario.longest_think = dice.one_of({5ms, 1000ms});
+  if (dice.chance(0.2)) scenario.weather.delay = dice.up_to(60ms);
+  Fault fault = draw_fault(dice, scenario,
+                           dice.one_of({Type::cut_node, Type::cut_link, Type::cut_link_one_way}));
+  fault.armed_by = 1;
+  fault.is_punctual = true;
+  fault.only_fabric = fault.is_partial() && dice.chance(0.7);
+  fault.fails_writes = dice.chance(0.3);
+  const Duration round_trip = 2 * (scenario.weather.delay + scenario.weather.jitter);
+  const Duration respite = scenario.time_to_be_heard() + 500ms + 6 * round_trip;
+  for (int left = dice.between(1, 5); left > 0; --left) {
+    if (!scenario.faults.empty()) fault.after = fault.length + respite;
+    fault.length = dice.chance(0.6) ? 2s : dice.up_to(2s);
+    scenario.faults.push_back(fault);
+  }
+  play(scenario);
+}
+
 void run_spoilt_rings(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_fabric_job(dice, 2);
   scenario.ring_bytes = 16 << 10;

@@ -120,6 +120,8 @@ struct Scenario {
   int mtu = 1500;
   std::uint64_t credit_bytes = 1 << 20;
   std::uint64_t ring_bytes = 0;  ///< If not 0, lanes carry their data on a fabric.
+  /// A card tries a cut link again after twice as long each time, but at least this often.
+  Duration longest_retry = 500ms;
   std::uint64_t first_number = 0;
   std::uint64_t first_step = 1;
   std::uint64_t first_microsecond = 0;

@@ -1138,6 +1138,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"fabric", 10'000, run_fabric},
     {"fabric_faults", 10'000, run_fabric_faults},
     {"dead_fabric", 5000, run_dead_fabric},
+    {"fabric_cuts", 5000, run_fabric_cuts, {"has not answered full-size datagrams"}, 1},
     {"spoilt_rings", 2000, run_spoilt_rings},
     {"calm_fabric", 2000, run_calm_fabric},
     {"lent_pages", 20'000, run_lent_pages},

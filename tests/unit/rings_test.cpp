@@ -26,13 +26,23 @@ struct HeldCard final : FabricCard {
     return !refuses;
   }
   std::span<const Event> poll() override { return polled = std::exchange(events, {}); }
+  void open_spare() override { ++spares; }
+  bool write_anew(const Write& write, bool /*with_small_packets*/) override {
+    if (spares == 0 || !connects) return false;
+    std::ranges::move(std::exchange(writes, {write}), std::back_inserter(abandoned));
+    return true;
+  }
+  void close_spares() override { spares = 0; }
 
   std::vector<std::byte> bytes;
+  std::vector<Write> abandoned;
   std::vector<Write> writes;
   std::vector<Event> events;
   std::vector<Event> polled;
   bool refuses = false;
   int offers = 0;
+  bool connects = true;
+  int spares = 0;
 };
 
 struct End {
@@ -73,6 +83,10 @@ class RingsTest : public testing::Test {
  protected:
   void send(std::uint64_t count) {
     for (std::uint64_t number = 0; number < count; ++number) writer_.send(number);
+  }
+  void renew() {
+    writer_.rings.renew(1, writer_.now);
+    writer_.pass();
   }
   Numbers drain() {
     Numbers all;
@@ -149,12 +163,78 @@ TEST_F(RingsTest, OfferARefusedWriteEverMoreRarely) {
 }
 
 TEST_F(RingsTest, WriteNothingMoreAfterAFailure) {
+  writer_.card.connects = false;
   send(1);
   writer_.card.events.push_back({FabricCard::Event::Kind::failed, 1, 0, "no route"});
   writer_.pass();
   send(1);
   EXPECT_EQ(writer_.card.offers, 1);
-  EXPECT_EQ(writer_.rings.failure().value_or(Rings::Failure{}).reason, "no route");
+  ASSERT_NE(writer_.rings.failure(1), nullptr);
+  EXPECT_EQ(writer_.rings.failure(1)->reason, "no route");
+}
+
+TEST_F(RingsTest, ARenewalDeliversWhatHasFailedOnce) {
+  send(6);
+  writer_.land(writer_.card.writes[0], reader_);
+  writer_.card.events.push_back({FabricCard::Event::Kind::failed, 1, 0, "no route"});
+  writer_.pass();
+  renew();
+  EXPECT_THAT(drain(), ElementsAre(0, 1, 2, 3, 4, 5));
+}
+
+TEST_F(RingsTest, ARenewalRepeatsAReturnThatIsStuck) {
+  send(5);
+  writer_.deliver_all(reader_);
+  EXPECT_THAT(reader_.pass(), ElementsAre(0, 1, 2, 3));
+  writer_.pass();
+  renew();
+  EXPECT_THAT(drain(), ElementsAre(4));
+  EXPECT_EQ(reader_.card.abandoned.size(), 1);
+}
+
+TEST_F(RingsTest, AnAbandonedWriteMayLandWhenItsLabelHasWrapped) {
+  send(4);
+  const FabricCard::Write frame = writer_.card.writes[1];
+  writer_.deliver_all(reader_);
+  reader_.pass();
+  const FabricCard::Write word = reader_.card.writes[0];
+  const auto stray = [](const End& source, const FabricCard::Write& write, End& target) {
+    return [&target, write, bytes = source.card.bytes] {
+      std::memcpy(&target.card.bytes[write.to], &bytes[write.from], write.bytes);
+      target.card.events.push_back({.label = write.label});
+    };
+  };
+  const auto land_frame = stray(writer_, frame, reader_);
+  const auto land_return = stray(reader_, word, writer_);
+  renew();
+  drain();
+  for (int round = 0; round < 3000; ++round) {
+    land_frame();
+    ASSERT_THAT(reader_.pass(), IsEmpty());
+    send(6);
+    for (const FabricCard::Write& write : writer_.card.writes) writer_.complete(write);
+    const std::vector writes = std::exchange(writer_.card.writes, {});
+    land_return();
+    writer_.pass();
+    ASSERT_THAT(writer_.card.writes, IsEmpty());
+    for (const FabricCard::Write& write : writes) writer_.land(write, reader_);
+    ASSERT_THAT(drain(), ElementsAre(0, 1, 2, 3, 4, 5));
+  }
+}
+
+TEST_F(RingsTest, KeepSparesOnlyDuringARenewal) {
+  writer_.card.connects = false;
+  writer_.pass();
+  EXPECT_EQ(writer_.card.spares, 0);
+  renew();
+  int most = 0;
+  while (writer_.rings.deadline() != kNever) {
+    most = std::max(most, writer_.card.spares);
+    writer_.now = writer_.rings.deadline();
+    writer_.pass();
+  }
+  EXPECT_EQ(most, 10);
+  EXPECT_EQ(writer_.card.spares, 0);
 }
 
 TEST(RingLayout, TakesUnder11MiBForEachRankUpTo256Nodes) {

@@ -26,12 +26,13 @@ class FabricCard {
       arrived,  ///< A peer's write has landed. Only the label is known.
       sent,     ///< The card has finished reading a write, which may not have landed yet.
       failed,   ///< A write may or may not have landed, and so may others to that peer.
+      refused,  ///< Why write() has returned false, if that was for an error. Nothing is lost.
     };
 
     Kind kind = Kind::arrived;
     int peer = 0;
     std::uint32_t label = 0;
-    std::string_view reason = {};  ///< Of a failure.
+    std::string_view reason = {};  ///< Of a failure or a refusal.
   };
 
   FabricCard() = default;
@@ -46,6 +47,18 @@ class FabricCard {
   virtual bool write(const Write& write) = 0;
   /// Some of what has happened, without waiting. Valid until the next call.
   virtual std::span<const Event> poll() = 0;
+
+  // After a cut, a connection tries again only at ever longer intervals, or has given up. A new one
+  // tries at once.
+
+  /// Opens a spare endpoint if it can. It keeps a few older ones, whose connections may be slow.
+  virtual void open_spare() = 0;
+  /// Like write(), but on a new connection from a spare. If that takes it, all later writes to the
+  /// peer follow. Earlier ones are no longer reported here, but may be read and land at any time.
+  /// A connection that it begins `with_small_packets` passes a path that drops large ones.
+  virtual bool write_anew(const Write& write, bool with_small_packets) = 0;
+  /// Ends the connections that write_anew() has begun in vain.
+  virtual void close_spares() = 0;
 };
 
 }  // namespace landfall

@@ -8,6 +8,9 @@
 namespace landfall {
 namespace {
 
+/// Of two stamps.
+constexpr Duration kRounding = std::chrono::microseconds(2);
+
 Uplink with_mtu(Uplink uplink, int fabric_mtu) {
   uplink.fabric_mtu = fabric_mtu;
   return uplink;
@@ -20,26 +23,57 @@ FabricEndpoint::FabricEndpoint(const Node& node, Rings& rings, const Uplink& upl
     : node_(node),
       rings_(rings),
       uplink_(with_mtu(uplink, rings.mtu())),
-      protocol_(node, node.status.threads[config.thread].counts, uplink_, config) {}
+      protocol_(node, node.status.threads[config.thread].counts, uplink_, config),
+      probes_(node.job.nodes) {}
 
-void FabricEndpoint::write(Time now) {
-  rings_.send(protocol_.egress().pending(), now);
-  protocol_.egress().clear();
+std::span<const Bytes> FabricEndpoint::read(Time now) {
+  const std::span datagrams = rings_.receive(now);
+  for (Bytes datagram : datagrams) {
+    // It is unchecked, but a damaged echo only moves the time of a renewal.
+    const std::optional<Header> header = take<Header>(datagram);
+    if (!header || header->sender >= probes_.size()) continue;
+    Probes& probes = probes_[header->sender];
+    const Time echo = Path::echo_in(*header, now) + kRounding;
+    probes.unanswered_since =
+        echo >= probes.last ? kNever : std::max(probes.unanswered_since, echo);
+  }
+  return datagrams;
 }
 
-/// A failed write counts as a wait that nothing ends. An alarm at once would blame the fabric for a
-/// peer's crash, or fail a job because a peer has left a moment sooner.
+void FabricEndpoint::write(Time now) {
+  Egress& egress = protocol_.egress();
+  for (const Outgoing& datagram : egress.pending()) {
+    if (datagram.header.kind != Kind::probe) continue;
+    Probes& probes = probes_[datagram.peer];
+    probes.last = now - std::chrono::microseconds(stamp_of(now) - datagram.header.stamp);
+    // New connections are of no use while the peer's heartbeats fail too, or in an overload.
+    if (probes.unanswered_since <= now - node_.job.silence / 3 && !egress.spares(datagram.peer))
+      rings_.renew(datagram.peer, now);
+    if (probes.unanswered_since == kNever) probes.unanswered_since = now;
+  }
+  rings_.send(egress.pending(), now);
+  egress.clear();
+}
+
+/// A failed write counts as a wait that only a renewal ends. An alarm at once would blame the
+/// fabric for a peer's crash, or fail a job because a peer has left a moment sooner.
 Unanswered FabricEndpoint::longest_wait(Time now) const {
   Unanswered longest;
   if (const Unanswered wait = protocol_.longest_wait();
       wait.since != Time{} && wait.since + kCardsPatience < now)
     longest = {wait.since + kCardsPatience, wait.node, true};
-  if (const std::optional<Rings::Failure>& failure = rings_.failure()) {
+  if (const Rings::Failure* open = rings_.oldest_open_failure())
+    longest.keep_longer({open->time, open->peer, true});
+
+  // Only one cause can be offered, so this waits until the alarm is near.
+  const Duration silence = node_.job.silence;
+  if (longest.since == Time{} || now - longest.since < silence * 3 / 4) return longest;
+  if (const Rings::Failure* failure = rings_.failure(longest.node);
+      failure != nullptr && failure->time > longest.since - silence) {
     node_.status.failed_write.offer(
         {Code::node_silent, -1, failure->peer,
          to_text(fmt::format("a write from node {} to {} failed on the fabric: {}", node_.index,
                              name_node(node_.job, failure->peer), failure->reason))});
-    longest.keep_longer({failure->time, failure->peer, true});
   }
   return longest;
 }

@@ -4,11 +4,18 @@
 #include <rdma/fi_endpoint.h>
 #include <rdma/fi_errno.h>
 #include <rdma/fi_rma.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/random.h>
 
+#include <map>
+#include <unordered_map>
+
 #include "base/log.hpp"
+#include "base/scope_exit.hpp"
 #include "transport/fabric/open_cards.hpp"
 #include "transport/fabric/provider.hpp"
+#include "transport/fabric/tcp_gate.hpp"
 
 namespace landfall {
 namespace {
@@ -16,6 +23,8 @@ namespace {
 /// What verbs;ofi_rxm pins beside the rings, with a margin. See journal/fabric.md.
 constexpr std::size_t kPinnedPerLane = 2 << 20;
 constexpr std::size_t kPinnedPerConnection = 256 << 10;
+/// For what else a running engine opens, such as the calls of `landfall status`.
+constexpr int kPassingDescriptors = 32;
 
 std::span<std::byte> map_private(std::size_t bytes) {
   void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
@@ -38,52 +47,211 @@ void check_locked_memory(const Provider& provider, std::size_t least) {
                           provider.name(), bytes >> 10, soft_limit(RLIMIT_MEMLOCK) >> 10));
 }
 
-/// It is never closed, and its memory stays until the engine exits. Closing a registration stops
-/// no write that is under way, and ofi_rxm crashes if an endpoint is closed during one.
+/// The same for their descriptors.
+void check_descriptors(int connections) {
+  const int needed = connections + kPassingDescriptors;
+  std::vector<Fd> trial;
+  while (std::ssize(trial) < needed) {
+    Fd each(eventfd(0, EFD_CLOEXEC));
+    if (!each) break;
+    trial.push_back(std::move(each));
+  }
+  if (std::ssize(trial) == needed) return;
+  const rlim_t limit = soft_limit(RLIMIT_NOFILE);
+  throw Error(Code::startup,
+              fmt::format("an engine needs {} descriptors for this job on libfabric's tcp: raise "
+                          "ulimit -Hn, which is {}",
+                          limit + needed - trial.size(), limit));
+}
+
+/// Every second spare lives twice as long as the others, and so on, up to twice so many periods.
+/// So some outlive the round trips of a long path, and at most five are open.
+constexpr std::uint64_t kLongestLife = 8;
+
+/// Its first endpoint is never closed, and its memory stays until the engine exits. Closing a
+/// registration stops no write that is under way, and ofi_rxm crashes if an endpoint is closed
+/// during one.
+///
+/// Peers write only to its first endpoint. The others are spares, and those that links have moved
+/// to.
 class LibfabricCard final : public SystemCard {
  public:
   LibfabricCard(Provider& provider, const Segment& segment, int lane, std::size_t memory_bytes)
-      : segment_(segment),
+      : provider_(provider),
+        segment_(segment),
         lane_(lane),
         memory_(map_private(memory_bytes)),
-        peers_(segment.config().job.nodes, FI_ADDR_NOTAVAIL) {
+        peers_(segment.config().job.nodes) {
     const EngineConfig& config = segment.config();
-    fi_info& info = provider.describe_endpoint(
-        config.fabric.has_fixed_ports ? config.addresses[config.node].ports[lane] : 0);
-    open_endpoint(provider, info);
-    register_memory(provider, info);
+    provider.set_port(config.fabric.has_fixed_ports ? config.addresses[config.node].ports[lane]
+                                                    : 0);
+    fi_info& info = provider.offer();
+    open_domain(info);
+    endpoints_.emplace(0, open_endpoint());
+    register_memory(info);
 
     CardAddress& address = segment.card_addresses(config.node)[lane];
     std::size_t size = address.name.size();
-    provider.check(fi_getname(&endpoint_->fid, address.name.data(), &size), "name an endpoint");
+    provider.check(fi_getname(&endpoints_[0].handle->fid, address.name.data(), &size),
+                   "name an endpoint");
     const bool is_virtual = (info.domain_attr->mr_mode & FI_MR_VIRT_ADDR) != 0;
     address.base = is_virtual ? reinterpret_cast<std::uintptr_t>(memory_.data()) : 0;
     address.key = fi_mr_key(region_);
   }
 
   std::span<std::byte> memory() override { return memory_; }
-  int fd() const override { return fd_; }
+  int fd() const override { return all_queues_.get(); }
 
   bool prepare_to_sleep() override {
-    fid* queue = &queue_->fid;
-    return unreported_.empty() && fi_trywait(fabric_, &queue, 1) == FI_SUCCESS;
+    return unreported_.empty() && std::ranges::all_of(endpoints_, [&](const auto& entry) {
+             fid* queue = &entry.second.queue->fid;
+             return fi_trywait(fabric_, &queue, 1) == FI_SUCCESS;
+           });
   }
 
   bool write(const Write& write) override {
-    const ssize_t result = post(write);
-    if (result == -FI_EAGAIN) return false;
-    if (result != 0) {
-      unreported_.push_back({Event::Kind::failed, write.peer, write.label,
+    const ssize_t result = post(write, peers_[write.peer].endpoint);
+    // Such as an error of connect(). Nothing was posted, and the next try connects again.
+    if (result != 0 && result != -FI_EAGAIN) {
+      unreported_.push_back({Event::Kind::refused, write.peer, write.label,
                              Provider::describe_error(static_cast<int>(-result))});
     }
-    return true;
+    return result == 0;
+  }
+
+  void open_spare() override {
+    if (!provider_.allows_spares()) return;
+    ++newest_;
+    for (auto& [number, endpoint] : endpoints_)
+      endpoint.is_spare &= newest_ - number < 2 * std::min(number & -number, kLongestLife);
+    close_unused();
+    try {
+      endpoints_.emplace(newest_, open_endpoint()).first->second.is_spare = true;
+    } catch (const Error&) {
+      return;  // The old connections may still recover by themselves.
+    }
+  }
+
+  bool write_anew(const Write& write, bool with_small_packets) override {
+    connect_with_small_packets(with_small_packets);
+    const ScopeExit restores([] { connect_with_small_packets(false); });
+    std::uint64_t& present = peers_[write.peer].endpoint;
+    for (auto each = endpoints_.rbegin(); each->first > present; ++each) {
+      if (!each->second.is_spare || post(write, each->first) != 0) continue;
+      present = each->first;
+      std::erase_if(unreported_, [&](const Event& event) { return event.peer == write.peer; });
+      return true;
+    }
+    return false;
+  }
+
+  void close_spares() override {
+    for (auto& [number, endpoint] : endpoints_) endpoint.is_spare = false;
+    close_unused();
   }
 
   std::span<const Event> poll() override {
     events_.clear();
     events_.swap(unreported_);
+    for (const auto& [number, endpoint] : endpoints_) read(endpoint.queue.get());
+    return events_;
+  }
+
+ private:
+  struct Closer {
+    void operator()(auto* object) const { fi_close(&object->fid); }
+  };
+
+  struct Endpoint {
+    /// Its own, since ofi_rxm crashes in a queue whose endpoint has been closed.
+    std::unique_ptr<fid_cq, Closer> queue;
+    std::unique_ptr<fid_ep, Closer> handle;
+    bool is_spare = false;
+    int writes = 0;  ///< That have yet to complete.
+  };
+
+  struct Peer {
+    fi_addr_t address = FI_ADDR_NOTAVAIL;
+    std::uint64_t endpoint = 0;  ///< The number of the one that writes to it.
+  };
+
+  /// A write that has yet to complete. libfabric hands back its ticket, in place of a pointer.
+  struct Posted {
+    std::uint64_t endpoint;
+    int peer;
+    std::uint32_t label;
+  };
+
+  void open_domain(fi_info& info) {
+    fabric_ = provider_.open_fabric();
+    provider_.check(fi_domain(fabric_, &info, &domain_, nullptr), "open the card");
+    fi_av_attr table{};
+    table.type = FI_AV_TABLE;
+    table.count = peers_.size();
+    provider_.check(fi_av_open(domain_, &table, &table_, nullptr), "open a table of addresses");
+  }
+
+  Endpoint open_endpoint() {
+    Endpoint endpoint;
+    fi_cq_attr kind{};
+    kind.format = FI_CQ_FORMAT_DATA;
+    kind.wait_obj = FI_WAIT_FD;
+    fid_cq* queue = nullptr;
+    provider_.check(fi_cq_open(domain_, &kind, &queue, nullptr), "open a queue to sleep on");
+    endpoint.queue.reset(queue);
+    int fd = -1;
+    provider_.check(fi_control(&queue->fid, FI_GETWAIT, &fd), "get a queue's descriptor");
+    epoll_event readable{.events = EPOLLIN, .data = {}};
+    checked(epoll_ctl(all_queues_.get(), EPOLL_CTL_ADD, fd, &readable), "watch a card's queue");
+
+    fid_ep* handle = nullptr;
+    provider_.check(fi_endpoint(domain_, &provider_.offer(), &handle, nullptr), "open an endpoint");
+    endpoint.handle.reset(handle);
+    provider_.check(fi_ep_bind(handle, &queue->fid, FI_TRANSMIT | FI_RECV), "bind a queue");
+    provider_.check(fi_ep_bind(handle, &table_->fid, 0), "bind a table of addresses");
+    provider_.check(fi_enable(handle), "enable an endpoint");
+    return endpoint;
+  }
+
+  void close_unused() {
+    std::erase_if(endpoints_, [&](const auto& entry) {
+      const auto& [number, endpoint] = entry;
+      return number != 0 && !endpoint.is_spare && endpoint.writes == 0 &&
+             std::ranges::count(peers_, number, &Peer::endpoint) == 0;
+    });
+  }
+
+  void register_memory(const fi_info& info) {
+    // Anybody can connect to the endpoint, so the key is a secret if the provider lets us choose.
+    std::uint64_t key = 0;
+    checked(getrandom(&key, std::min(sizeof key, info.domain_attr->mr_key_size), 0), "draw a key");
+    provider_.check(fi_mr_reg(domain_, memory_.data(), memory_.size(), FI_WRITE | FI_REMOTE_WRITE,
+                              0, key, 0, &region_, nullptr),
+                    fmt::format("register {} KiB", memory_.size() >> 10));
+    if ((info.domain_attr->mr_mode & FI_MR_ENDPOINT) == 0) return;
+    provider_.check(fi_mr_bind(region_, &endpoints_[0].handle->fid, 0), "bind registered memory");
+    provider_.check(fi_mr_enable(region_), "enable registered memory");
+  }
+
+  ssize_t post(const Write& write, std::uint64_t number) {
+    const CardAddress& target = segment_.card_addresses(write.peer)[lane_];
+    fi_addr_t& peer = peers_[write.peer].address;
+    if (peer == FI_ADDR_NOTAVAIL &&
+        fi_av_insert(table_, target.name.data(), 1, &peer, 0, nullptr) != 1)
+      return -FI_EADDRNOTAVAIL;
+    Endpoint& endpoint = endpoints_.at(number);
+    const ssize_t result = fi_writedata(
+        endpoint.handle.get(), &memory_[write.from], write.bytes, fi_mr_desc(region_), write.label,
+        peer, target.base + write.to, target.key, std::bit_cast<void*>(++last_ticket_));
+    if (result != 0) return result;
+    ++endpoint.writes;
+    posted_.emplace(last_ticket_, Posted{number, write.peer, write.label});
+    return 0;
+  }
+
+  void read(fid_cq* queue) {
     std::array<fi_cq_data_entry, 64> entries;
-    const ssize_t count = fi_cq_read(queue_, entries.data(), entries.size());
+    const ssize_t count = fi_cq_read(queue, entries.data(), entries.size());
     for (ssize_t i = 0; i < count; ++i) {
       const fi_cq_data_entry& entry = entries[i];
       if ((entry.flags & FI_REMOTE_WRITE) != 0) {
@@ -93,80 +261,33 @@ class LibfabricCard final : public SystemCard {
       }
     }
     // An incoming write that fails is its writer's to report.
-    if (fi_cq_err_entry error{}; count == -FI_EAVAIL && fi_cq_readerr(queue_, &error, 0) == 1)
+    if (fi_cq_err_entry error{}; count == -FI_EAVAIL && fi_cq_readerr(queue, &error, 0) == 1)
       report(Event::Kind::failed, error.op_context, Provider::describe_error(error.err));
-    return events_;
   }
 
- private:
-  /// What libfabric hands back with a write's completion, in place of a pointer.
-  struct Context {
-    static constexpr std::uint16_t kMark = 0x4c46;
-
-    std::uint32_t label;
-    std::uint16_t peer;
-    std::uint16_t mark;
-  };
-
-  void open_endpoint(const Provider& provider, fi_info& info) {
-    fabric_ = provider.open_fabric();
-    provider.check(fi_domain(fabric_, &info, &domain_, nullptr), "open the card");
-    fi_cq_attr queue{};
-    queue.format = FI_CQ_FORMAT_DATA;
-    queue.wait_obj = FI_WAIT_FD;
-    provider.check(fi_cq_open(domain_, &queue, &queue_, nullptr), "open a queue to sleep on");
-    provider.check(fi_control(&queue_->fid, FI_GETWAIT, &fd_), "get a queue's descriptor");
-    fi_av_attr table{};
-    table.type = FI_AV_TABLE;
-    table.count = peers_.size();
-    provider.check(fi_av_open(domain_, &table, &table_, nullptr), "open a table of addresses");
-    provider.check(fi_endpoint(domain_, &info, &endpoint_, nullptr), "open an endpoint");
-    provider.check(fi_ep_bind(endpoint_, &queue_->fid, FI_TRANSMIT | FI_RECV), "bind a queue");
-    provider.check(fi_ep_bind(endpoint_, &table_->fid, 0), "bind a table of addresses");
-    provider.check(fi_enable(endpoint_), "enable an endpoint");
+  void report(Event::Kind kind, void* ticket, std::string_view reason = {}) {
+    const auto found = posted_.extract(std::bit_cast<std::uintptr_t>(ticket));
+    if (found.empty()) return;
+    const Posted& write = found.mapped();
+    --endpoints_.at(write.endpoint).writes;
+    if (write.endpoint == peers_[write.peer].endpoint)
+      events_.push_back({kind, write.peer, write.label, reason});
   }
 
-  void register_memory(const Provider& provider, const fi_info& info) {
-    // Anybody can connect to the endpoint, so the key is a secret if the provider lets us choose.
-    std::uint64_t key = 0;
-    checked(getrandom(&key, std::min(sizeof key, info.domain_attr->mr_key_size), 0), "draw a key");
-    provider.check(fi_mr_reg(domain_, memory_.data(), memory_.size(), FI_WRITE | FI_REMOTE_WRITE, 0,
-                             key, 0, &region_, nullptr),
-                   fmt::format("register {} KiB", memory_.size() >> 10));
-    if ((info.domain_attr->mr_mode & FI_MR_ENDPOINT) == 0) return;
-    provider.check(fi_mr_bind(region_, &endpoint_->fid, 0), "bind registered memory");
-    provider.check(fi_mr_enable(region_), "enable registered memory");
-  }
-
-  ssize_t post(const Write& write) {
-    const CardAddress& target = segment_.card_addresses(write.peer)[lane_];
-    fi_addr_t& peer = peers_[write.peer];
-    if (peer == FI_ADDR_NOTAVAIL &&
-        fi_av_insert(table_, target.name.data(), 1, &peer, 0, nullptr) != 1)
-      return -FI_EADDRNOTAVAIL;
-    const Context context{write.label, static_cast<std::uint16_t>(write.peer), Context::kMark};
-    return fi_writedata(endpoint_, &memory_[write.from], write.bytes, fi_mr_desc(region_),
-                        write.label, peer, target.base + write.to, target.key,
-                        std::bit_cast<void*>(context));
-  }
-
-  void report(Event::Kind kind, void* pointer, std::string_view reason = {}) {
-    const auto context = std::bit_cast<Context>(pointer);
-    if (context.mark == Context::kMark)
-      events_.push_back({kind, context.peer, context.label, reason});
-  }
-
+  const Provider& provider_;
   const Segment& segment_;
   int lane_;
   std::span<std::byte> memory_;
-  std::vector<fi_addr_t> peers_;
+  std::vector<Peer> peers_;
+  std::map<std::uint64_t, Endpoint> endpoints_;  ///< Numbered as they were opened.
+  std::uint64_t newest_ = 0;
+  std::unordered_map<std::uintptr_t, Posted> posted_;
+  std::uintptr_t last_ticket_ = 0;
   fid_fabric* fabric_ = nullptr;
   fid_domain* domain_ = nullptr;
-  fid_cq* queue_ = nullptr;
   fid_av* table_ = nullptr;
-  fid_ep* endpoint_ = nullptr;
   fid_mr* region_ = nullptr;
-  int fd_ = -1;
+  Fd all_queues_{checked(epoll_create1(EPOLL_CLOEXEC), "watch a card")};
   std::vector<Event> events_;
   std::vector<Event> unreported_;
 };
@@ -176,15 +297,19 @@ class LibfabricCard final : public SystemCard {
 SystemCards open_cards(const Segment& segment, std::size_t memory_bytes) {
   EngineConfig& config = segment.config();
   const JobMap& job = config.job;
-  Provider provider(config);
+  // Kept beyond the exit handlers, since a leak checker would report what is never closed.
+  static Provider& provider = *new Provider(config);
+  static SystemCards& cards = *new SystemCards;
   if (provider.pins_memory()) {
     check_locked_memory(provider, job.lanes * (memory_bytes + kPinnedPerLane +
                                                (job.nodes - 1) * kPinnedPerConnection));
   }
-  // Kept beyond the exit handlers, since a leak checker would report what is never closed.
-  static SystemCards& cards = *new SystemCards;
+  if (provider.is_tcp()) guard_tcp_ports(segment);
   for (int lane = 0; lane < job.lanes; ++lane)
     cards[lane] = std::make_shared<LibfabricCard>(provider, segment, lane, memory_bytes);
+  provider.set_port(0);  // For the spares.
+  // Two lanes may connect to each other at once.
+  if (provider.is_tcp()) check_descriptors(2 * job.lanes * (job.nodes - 1));
 
   ProviderName& name = config.fabric.provider;
   if (name[0] == '\0' && config.node == 0) {

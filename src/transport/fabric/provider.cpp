@@ -45,6 +45,8 @@ void set_defaults(int nodes) {
   set("FI_OFI_RXM_BUFFER_SIZE", "256");
   // A lane that a new connection wakes spins for this many microseconds, by default 10,000.
   set("FI_OFI_RXM_CM_PROGRESS_INTERVAL", "200");
+  // Whatever the user has set, since io_uring would go round the calls of tcp_gate.cpp.
+  checked(::setenv("FI_TCP_IO_URING", "0", 1), "set libfabric's variables");
 }
 
 fi_info* list_offers(int nodes) {
@@ -131,12 +133,11 @@ Provider::Provider(const EngineConfig& config)
                           card.ip.text(), describe(offers_.get(), card.ip.family())));
 }
 
-fi_info& Provider::describe_endpoint(std::uint16_t port) {
+void Provider::set_port(std::uint16_t port) {
   if (const std::optional<IpAddress> ip = ip_of(*chosen_)) {
     const SocketAddress address(*ip, port);
     std::memcpy(chosen_->src_addr, address.get(), address.size());
   }
-  return *chosen_;
 }
 
 fid_fabric* Provider::open_fabric() const {

@@ -18,8 +18,14 @@ class Provider {
   std::string_view name() const { return chosen_->fabric_attr->prov_name; }
   /// Whether it pins the memory that it is given.
   bool pins_memory() const { return (chosen_->domain_attr->mr_mode & FI_MR_ALLOCATED) != 0; }
-  /// What an endpoint is opened with. One with an IP address listens on `port`, or with 0 on any.
-  fi_info& describe_endpoint(std::uint16_t port);
+  bool is_tcp() const { return name().starts_with("tcp"); }
+  /// Whether endpoints may come and go in a running job. Closing one of verbs has crashed the
+  /// engine, and each would pin more memory. See journal/fabric.md.
+  bool allows_spares() const { return is_tcp(); }
+  /// What an endpoint is opened with.
+  fi_info& offer() const { return *chosen_; }
+  /// Later endpoints with an IP address listen on `port`, or with 0 on any.
+  void set_port(std::uint16_t port);
   fid_fabric* open_fabric() const;
 
   /// `error` is positive.

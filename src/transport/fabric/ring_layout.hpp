@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/hash.hpp"
 #include "transport/udp/wire.hpp"
 
 // A lane has a ring for each peer to write to, and a mirror of its own ring at each peer to write
-// from. One write is a frame: a FrameSize, and then whole datagrams. Frames take whole cells, and
+// from. One write is a frame: a FrameHead, and then whole datagrams. Frames take whole cells, and
 // the reader returns the cells a quarter of the ring at a time.
 
 namespace landfall {
@@ -14,14 +15,11 @@ namespace landfall {
 inline constexpr std::uint64_t kRingCells = 512;
 inline constexpr std::uint64_t kQuarterCells = kRingCells / 4;
 
-/// Of the whole frame.
-using FrameSize = std::uint64_t;
-
 /// What the card tells the target of a write. A ring's accounts rest on labels alone, because a
 /// late copy of an old write can spoil any bytes in the ring.
 class Label {
  public:
-  static constexpr std::uint64_t kMostCells = 255;
+  static constexpr std::uint64_t kMostCells = 254;
   static constexpr std::uint64_t kMostQuarters = 3;
 
   explicit Label(std::uint32_t bits) : bits_(bits) {}
@@ -34,11 +32,15 @@ class Label {
   /// A return that no frame could carry. It takes no cells, so it also passes a full ring. `total`
   /// counts the quarters of all such returns.
   static Label of_return(int sender, std::uint64_t total) { return {sender, 0, total}; }
+  /// The first write on a new connection. If it `asks`, its target is to make one too.
+  static Label of_greeting(int sender, bool asks) { return {sender, kGreeting, asks ? 1U : 0U}; }
 
   std::uint32_t bits() const { return bits_; }
   int sender() const { return static_cast<int>(bits_ % kMaxNodes); }
-  /// 0 for a return.
-  std::uint64_t cells() const { return bits_ >> kCellsAt & kMostCells; }
+  bool is_greeting() const { return (bits_ >> kCellsAt & kGreeting) == kGreeting; }
+  bool asks() const { return rest() != 0; }
+  /// 0 for a return or a greeting.
+  std::uint64_t cells() const { return is_greeting() ? 0 : bits_ >> kCellsAt & kGreeting; }
   std::uint64_t quarters() const { return rest() & kMostQuarters; }
   // A label has only the low bits of its counts, so an old one gives a large result.
   std::uint64_t position_beyond(std::uint64_t known) const {
@@ -47,6 +49,7 @@ class Label {
   std::uint64_t total_beyond(std::uint64_t known) const { return (rest() - known) % kRestValues; }
 
  private:
+  static constexpr std::uint64_t kGreeting = 255;  ///< In place of the cells.
   static constexpr int kCellsAt = 10;
   static constexpr int kRestAt = 18;
   static constexpr int kQuarterBits = 2;
@@ -59,6 +62,17 @@ class Label {
   std::uint64_t rest() const { return bits_ >> kRestAt; }
 
   std::uint32_t bits_;
+};
+
+struct FrameHead {
+  /// A label from an abandoned connection may be so old that its position has wrapped. Its frame
+  /// then has another seal than the reader expects.
+  static std::uint32_t seal_of(Label label, std::uint64_t position) {
+    return static_cast<std::uint32_t>(hash_of(label.bits(), position)) | 1;
+  }
+
+  std::uint32_t bytes = 0;  ///< Of the whole frame.
+  std::uint32_t seal = 0;
 };
 
 /// Where the rings lie in a card's memory. All lanes of a job have the same layout.
@@ -86,7 +100,7 @@ class RingLayout {
   /// room for one datagram, and the cells that it stands for stay empty.
   std::size_t room_at(std::uint64_t position, std::uint64_t cells) const {
     return std::min({std::min(cells, Label::kMostCells) * cell_bytes(),
-                     stride() - offset_of(position), kLargestFrame});
+                     ring_end() - offset_of(position), kLargestFrame});
   }
 
   /// In the memory of `owner`.
@@ -98,8 +112,11 @@ class RingLayout {
   }
   std::size_t memory_bytes() const { return kFirstRing + 2 * peers_ * stride(); }
 
-  /// Not every card can write no bytes, so a return writes these, which nobody reads.
-  static constexpr std::size_t kSpareBytes = 8;
+  /// From a ring or mirror to the word in which a return carries the whole of its total.
+  std::size_t total_offset() const { return ring_end(); }
+
+  /// Of a return. Not every card can write no bytes, so a greeting writes as many, at offset 0.
+  static constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
   static constexpr std::size_t kLargestFrame = 128 << 10;
 
  private:
@@ -109,7 +126,8 @@ class RingLayout {
   /// As on loopback, which the protocol's credit was tuned for: seven datagrams make a train.
   static constexpr int kMostMtu = 9372;
 
-  std::size_t stride() const { return ring_bytes_ + round_up(mtu_, kCacheLine); }
+  std::size_t ring_end() const { return ring_bytes_ + round_up(mtu_, kCacheLine); }
+  std::size_t stride() const { return ring_end() + kCacheLine; }
 
   std::size_t peers_;
   std::size_t ring_bytes_;

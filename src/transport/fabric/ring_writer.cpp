@@ -27,13 +27,13 @@ void RingWriter::refill() {
 }
 
 std::byte* RingWriter::reserve(std::size_t bytes) {
-  const std::uint64_t unsent = frames_.empty() ? end_ : frames_.front().position;
-  const std::uint64_t limit = std::min(returned(), unsent) + kRingCells;
+  const std::uint64_t oldest = frames_.empty() ? end_ : frames_.front().position;
+  const std::uint64_t limit = std::min(returned(), oldest) + kRingCells;
   const auto fits_in = [&](const Frame& frame) {
     return frame.bytes + bytes <= layout_.room_at(frame.position, limit - frame.position);
   };
-  if (next() == nullptr || !fits_in(frames_.back())) {
-    const Frame empty{.position = end_, .bytes = sizeof(FrameSize)};
+  if (frames_.empty() || frames_.back().label || !fits_in(frames_.back())) {
+    const Frame empty{.position = end_, .bytes = sizeof(FrameHead)};
     if (!fits_in(empty)) return nullptr;
     frames_.push(empty);
   }
@@ -42,14 +42,34 @@ std::byte* RingWriter::reserve(std::size_t bytes) {
   frame.bytes += bytes;
   frame.cells = divide_up(frame.bytes, layout_.cell_bytes());
   end_ = frame.position + frame.cells;
-  std::memcpy(start, &frame.bytes, sizeof frame.bytes);
   return start + frame.bytes - bytes;
 }
 
+void RingWriter::seal(std::uint32_t seal) {
+  const Frame& frame = frames_[written_];
+  const FrameHead head{frame.bytes, seal};
+  std::memcpy(mirror_ + layout_.offset_of(frame.position), &head, sizeof head);
+}
+
+void RingWriter::rewind() {
+  while (!frames_.empty() && frames_.front().position < returned()) frames_.pop();
+  for (std::size_t i = 0; i < frames_.size(); ++i) frames_[i].is_sent = false;
+  written_ = 0;
+}
+
 void RingWriter::on_sent(Label frame) {
-  for (std::size_t i = 0; i < written_; ++i)
-    frames_[i].is_sent |= frame.position_beyond(frames_[i].position) == 0;
-  for (; !frames_.empty() && frames_.front().is_sent; --written_) frames_.pop();
+  for (std::size_t i = written_; i-- > 0;) {
+    if (frame.position_beyond(frames_[i].position) != 0) continue;
+    frames_[i].is_sent = true;
+    break;
+  }
+  forget_finished();
+}
+
+void RingWriter::forget_finished() {
+  for (; !frames_.empty() && frames_.front().is_sent && frames_.front().position < returned();
+       --written_)
+    frames_.pop();
 }
 
 void RingWriter::on_arrived(Label label) {
@@ -57,6 +77,7 @@ void RingWriter::on_arrived(Label label) {
   const std::uint64_t quarters = is_alone ? label.total_beyond(alone_) : label.quarters();
   // A return that a later one has overtaken seems to give more than was ever written.
   if (returned() + quarters * kQuarterCells <= end_) (is_alone ? alone_ : in_frames_) += quarters;
+  forget_finished();
 }
 
 }  // namespace landfall

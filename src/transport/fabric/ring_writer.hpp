@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/queue.hpp"
 #include "transport/fabric/ring_layout.hpp"
@@ -14,8 +15,9 @@ class RingWriter {
   struct Frame {
     std::uint64_t position = 0;
     std::uint64_t cells = 0;
-    FrameSize bytes = 0;
+    std::uint32_t bytes = 0;
     bool is_sent = false;
+    std::optional<Label> label{};  ///< From when the card first takes it. It then grows no more.
   };
 
   /// Up to `most_waiting` bytes wait for room in the ring.
@@ -31,11 +33,17 @@ class RingWriter {
 
   /// The oldest frame that the card has yet to take, or null.
   const Frame* next() const { return written_ < frames_.size() ? &frames_[written_] : nullptr; }
-  /// The card has taken that.
-  void on_written() { ++written_; }
+  /// Puts a seal on that, or with 0 takes it off.
+  void seal(std::uint32_t seal);
+  /// The card has taken it.
+  void on_written(Label label) { frames_[written_++].label = label; }
+  /// Offers all frames again that the peer has not returned, for a new connection.
+  void rewind();
   void on_sent(Label frame);
   /// Takes the quarters that a write of the peer returns. A frame must be shown only once.
   void on_arrived(Label label);
+  /// The total that a return stands for, unless it is old.
+  std::uint64_t total_in(Label label) const { return alone_ + label.total_beyond(alone_); }
 
  private:
   struct Waiting {
@@ -45,13 +53,14 @@ class RingWriter {
 
   /// Room for a datagram in the newest frame or in a new one, or null.
   std::byte* reserve(std::size_t bytes);
+  void forget_finished();
   std::uint64_t returned() const { return (in_frames_ + alone_) * kQuarterCells; }
 
   const RingLayout& layout_;
   std::byte* mirror_;
   std::uint64_t most_waiting_;
 
-  Queue<Frame> frames_;      ///< From the oldest that the card has yet to send.
+  Queue<Frame> frames_;      ///< From the oldest that is yet to be sent or returned.
   std::size_t written_ = 0;  ///< How many of them it has taken.
   std::uint64_t end_ = 0;    ///< Of the newest frame.
   // Quarters that were returned.

@@ -17,6 +17,15 @@ constexpr std::uint64_t kLeastWaiting = 1 << 20;
 /// Each try may open a connection, so tries grow rarer while the card refuses.
 constexpr Duration kShortestRetry = std::chrono::microseconds(100);
 constexpr Duration kLongestRetry = std::chrono::milliseconds(50);
+/// A connection that is begun during a cut waits a second or more for its own next try.
+constexpr Duration kSparePeriod = std::chrono::milliseconds(100);
+constexpr Duration kGreetingRetry = std::chrono::milliseconds(10);
+/// Longer than the time between two probes.
+constexpr Duration kGreetingTime = std::chrono::seconds(1);
+/// Each renewal writes up to a whole ring again.
+constexpr Duration kLeastRenewalGap = std::chrono::milliseconds(250);
+/// A link that needs another renewal so soon has gained nothing from the last.
+constexpr Duration kTimeToRecover = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -38,6 +47,20 @@ Rings::Link& Rings::touch(int peer) {
   return *link;
 }
 
+const Rings::Failure* Rings::failure(int peer) const {
+  const Link* link = links_[peer].get();
+  return link != nullptr && link->failure ? &*link->failure : nullptr;
+}
+
+const Rings::Failure* Rings::oldest_open_failure() const {
+  const Failure* oldest = nullptr;
+  for (const Link* link : busy_) {
+    const Failure* each = link->has_failed ? failure(link->peer) : nullptr;
+    if (each != nullptr && (oldest == nullptr || each->time < oldest->time)) oldest = each;
+  }
+  return oldest;
+}
+
 std::span<const Bytes> Rings::receive(Time now) {
   if (arrivals_.empty()) {
     for (const FabricCard::Event& event : card_.poll()) on_event(event, now);
@@ -54,32 +77,60 @@ void Rings::on_event(const FabricCard::Event& event, Time now) {
   const int peer = event.kind == arrived ? label.sender() : event.peer;
   if (peer >= layout_.nodes() || peer == self_) return;
   Link& link = touch(peer);
+  if (event.kind == refused) {
+    if (!link.has_failed) link.failure = {peer, now, std::string(event.reason)};
+    return;
+  }
   link.retry_at = {};
   if (event.kind == failed) {
-    link.has_failed = true;
-    if (!failure_) failure_ = {peer, now, std::string(event.reason)};
+    if (!std::exchange(link.has_failed, true))
+      link.failure = {peer, now, std::string(event.reason)};
+    link.asks = true;
+    greet_until(link, kNever);
   } else if (event.kind == sent) {
     --link.unsent_writes;
     if (label.cells() != 0) link.writer.on_sent(label);
+  } else if (label.is_greeting()) {
+    on_greeting(link, label, now);
   } else if (label.cells() == 0) {
-    link.writer.on_arrived(label);
+    on_return(link, label);
   } else {
     arrivals_.push(event.label);
   }
 }
 
+/// This end's answers may be stuck too, and it may have no probe of its own to show that.
+void Rings::on_greeting(Link& link, Label label, Time now) {
+  link.may_bring_strays = true;
+  if (!label.asks()) return;
+  link.asks = false;
+  link.asked_at = now;
+  greet_until(link, now + kGreetingTime);
+}
+
+void Rings::on_return(Link& link, Label label) {
+  if (link.may_bring_strays) {
+    Bytes word = card_.memory().subspan(layout_.ring(self_, link.peer) + layout_.total_offset());
+    if (link.writer.total_in(label) > take<std::uint64_t>(word)) return;
+  }
+  link.writer.on_arrived(label);
+}
+
 std::size_t Rings::read_frame(Label label, std::span<std::byte> room) {
   Link& link = touch(label.sender());
-  const std::optional<std::uint64_t> position = link.reader.accept(label);
+  const std::optional<std::uint64_t> position = link.reader.position_of(label);
   if (!position) return 0;
-  link.writer.on_arrived(label);
-
   const Bytes cells =
       card_.memory().subspan(layout_.ring(self_, link.peer) + layout_.offset_of(*position),
                              layout_.room_at(*position, label.cells()));
   Bytes frame = cells;
-  const FrameSize size = take<FrameSize>(frame).value_or(0);
-  frame = frame.first(std::clamp(size, sizeof size, cells.size()) - sizeof size);
+  const FrameHead head = take<FrameHead>(frame).value_or(FrameHead{});
+  // If a stray has spoilt the seal of a true frame, the ring stalls until the next renewal.
+  if (link.may_bring_strays && head.seal != FrameHead::seal_of(label, *position)) return 0;
+  link.reader.on_read(label, *position);
+  link.writer.on_arrived(label);
+
+  frame = frame.first(std::clamp<std::size_t>(head.bytes, sizeof head, cells.size()) - sizeof head);
   // The card may change the ring between a datagram's checksum and its landing, but not a copy.
   std::memcpy(room.data(), frame.data(), frame.size());
   Bytes rest = room.first(frame.size());
@@ -91,6 +142,17 @@ std::size_t Rings::read_frame(Label label, std::span<std::byte> room) {
   return round_up(frame.size(), kCacheLine);
 }
 
+void Rings::greet_until(Link& link, Time time) {
+  greets_until_ = link.greets_until = std::max(link.greets_until, time);
+}
+
+void Rings::renew(int peer, Time now) {
+  Link& link = touch(peer);
+  if (now - link.greeted_at < kLeastRenewalGap) return;
+  link.asks = now - link.asked_at >= kLeastRenewalGap;
+  greet_until(link, now + kGreetingTime);
+}
+
 void Rings::send(std::span<const Outgoing> datagrams, Time now) {
   for (const Outgoing& datagram : datagrams) {
     Link& link = touch(datagram.peer);
@@ -99,14 +161,47 @@ void Rings::send(std::span<const Outgoing> datagrams, Time now) {
     // At once, so that the card works while the next frame is packed.
     if (link.writer.has_full_frame()) write_frame(link, now);
   }
-  deadline_ = kNever;
+  tend_spares(now);
+  deadline_ = next_spare_;
+  greets_until_ = {};
   std::erase_if(busy_, [&](Link* link) {
+    if (now < link->greets_until) greet(*link, now);
     flush(*link, now);
+    greets_until_ = std::max(greets_until_, link->greets_until);
     // Whatever else holds up a link ends with an event of the card.
-    link->is_listed = link->retry_at > now;
-    if (link->is_listed) deadline_ = std::min(deadline_, link->retry_at);
+    const Time due = std::min(link->retry_at > now ? link->retry_at : kNever,
+                              link->greets_until > now ? link->greet_at : kNever);
+    deadline_ = std::min(deadline_, due);
+    link->is_listed = due != kNever;
     return !link->is_listed;
   });
+}
+
+/// All links share the spares.
+void Rings::tend_spares(Time now) {
+  if (now < greets_until_ && (next_spare_ == kNever || now >= next_spare_)) {
+    card_.open_spare();
+    next_spare_ = now + kSparePeriod;
+  } else if (now >= next_spare_) {
+    card_.close_spares();
+    next_spare_ = kNever;
+  }
+}
+
+void Rings::greet(Link& link, Time now) {
+  if (now < link.greet_at) return;
+  link.greet_at = now + kGreetingRetry;
+  const Label label = Label::of_greeting(self_, link.asks);
+  // If the last greeting passed and nothing after it, the path may be dropping large packets.
+  const bool was_in_vain = now - link.greeted_at < kTimeToRecover;
+  if (!card_.write_anew({link.peer, 0, 0, RingLayout::kWordBytes, label.bits()}, was_in_vain))
+    return;
+  link.greets_until = link.retry_at = {};
+  link.greeted_at = now;
+  link.has_failed = false;
+  link.unsent_writes = 1;
+  link.writer.rewind();
+  link.reader.repeat_return();
 }
 
 void Rings::flush(Link& link, Time now) {
@@ -114,21 +209,34 @@ void Rings::flush(Link& link, Time now) {
     link.writer.refill();
   } while (link.writer.next() != nullptr && write_frame(link, now));
   if (!link.reader.must_return()) return;
-  const Label label = Label::of_return(self_, link.reader.next_total());
-  write(link, {link.peer, 0, 0, RingLayout::kSpareBytes, label.bits()}, now);
+  const std::uint64_t total = link.reader.next_total();
+  const Label label = Label::of_return(self_, total);
+  const FabricCard::Write word = to_ring(link, layout_.total_offset(), sizeof total, label);
+  std::memcpy(&card_.memory()[word.from], &total, sizeof total);
+  if (write(link, word, now)) link.reader.on_written(label);
+}
+
+FabricCard::Write Rings::to_ring(const Link& link, std::size_t offset, std::size_t bytes,
+                                 Label label) const {
+  return {link.peer, layout_.mirror(self_, link.peer) + offset,
+          layout_.ring(link.peer, self_) + offset, bytes, label.bits()};
 }
 
 bool Rings::write_frame(Link& link, Time now) {
   const RingWriter::Frame& frame = *link.writer.next();
-  const std::size_t offset = layout_.offset_of(frame.position);
-  const Label label = Label::of_frame(self_, frame.position, frame.cells,
-                                      std::min(link.reader.owed_quarters(), Label::kMostQuarters));
-  const bool is_taken = write(link,
-                              {link.peer, layout_.mirror(self_, link.peer) + offset,
-                               layout_.ring(link.peer, self_) + offset, frame.bytes, label.bits()},
-                              now);
-  if (is_taken) link.writer.on_written();
-  return is_taken;
+  const Label label = frame.label.value_or(
+      Label::of_frame(self_, frame.position, frame.cells,
+                      std::min(link.reader.owed_quarters(), Label::kMostQuarters)));
+  const bool is_new = !frame.label;
+  if (is_new) link.writer.seal(FrameHead::seal_of(label, frame.position));
+  if (!write(link, to_ring(link, layout_.offset_of(frame.position), frame.bytes, label), now)) {
+    // The frame may yet grow, and an abandoned connection may read it meanwhile.
+    if (is_new) link.writer.seal(0);
+    return false;
+  }
+  if (is_new) link.reader.on_written(label);
+  link.writer.on_written(label);
+  return true;
 }
 
 bool Rings::write(Link& link, const FabricCard::Write& write, Time now) {
@@ -141,7 +249,6 @@ bool Rings::write(Link& link, const FabricCard::Write& write, Time now) {
   }
   link.refused_since = kNever;
   ++link.unsent_writes;
-  link.reader.on_written(Label(write.label));
   return true;
 }
 
