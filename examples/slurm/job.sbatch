@@ -16,4 +16,5 @@ export LANDFALL_HEAP=${LANDFALL_HEAP:-256MiB}
 
 # With --kill-on-bad-exit=0, survivors of a failure have time to handle their error.
 # With --input=0, only rank 0 gets the input. srun stops copying once a rank that does not read is full.
-srun --input=0 --mpi=pmix --cpu-bind=none --kill-on-bad-exit=0 "$@"
+# With --export=ALL, ranks get the variable above, also under `sbatch --export`.
+srun --export=ALL --input=0 --mpi=pmix --cpu-bind=none --kill-on-bad-exit=0 "$@"

@@ -4,6 +4,9 @@
 #
 #   sbatch until_done.sbatch brinewave --steps 10000000 --checkpoint-every 10000
 #
+# A program that stops of its own accord, with mark_unfinished, is queued again too. The command
+# `landfall` must be on the PATH.
+#
 # A job that fails is not queued again. To go on from its checkpoint, use `scontrol requeue`, or
 # submit the same line with LANDFALL_CHECKPOINT_DIR set to its folder.
 
@@ -22,17 +25,34 @@ export LANDFALL_CHECKPOINT_DIR=${LANDFALL_CHECKPOINT_DIR:-$PWD/checkpoints-$SLUR
 # A program that never reaches a checkpoint would otherwise be queued for ever.
 most_allocations=${MOST_ALLOCATIONS:-20}
 
+# The last allocation may have ended as the program wrote its results, after it had left its job.
+((${SLURM_RESTART_COUNT:-0} > 0)) && export LANDFALL_RERUN=on
+
+# The number of an array's last member names the whole array.
+job=$SLURM_JOB_ID
+[[ $job == "$SLURM_ARRAY_JOB_ID" ]] && job+=_$SLURM_ARRAY_TASK_ID
+
 time_is_up=
-trap 'time_is_up=yes; scancel --signal=TERM "$SLURM_JOB_ID"' USR1
+trap 'time_is_up=yes; scancel --signal=TERM "$job"' USR1
 
 # In the background, since a shell runs no trap while it waits for a command.
-srun --input=0 --mpi=pmix --cpu-bind=none --kill-on-bad-exit=0 "$@" <&0 &
+# With --export=ALL, ranks get the variables above, also under `sbatch --export`.
+srun --export=ALL --input=0 --mpi=pmix --cpu-bind=none --kill-on-bad-exit=0 "$@" <&0 &
 step=$!
 while kill -0 $step 2> /dev/null; do wait $step; done
 wait $step
 status=$?
 
-if [[ $status != 0 && $time_is_up ]] && ((${SLURM_RESTART_COUNT:-0} + 1 < most_allocations)); then
-  scontrol requeue "$SLURM_JOB_ID"
+# A run that was told to end has not finished, even if its program then exited with 0.
+if [[ ! $time_is_up ]]; then
+  ((status == 0)) || exit $status
+  landfall finished "$LANDFALL_CHECKPOINT_DIR"
+  status=$?
+  ((status == 1)) || exit $status
 fi
-exit $status
+if ((${SLURM_RESTART_COUNT:-0} + 1 < most_allocations)); then
+  scontrol requeue "$job"
+else
+  echo "the run has not finished in $most_allocations allocations (MOST_ALLOCATIONS)" >&2
+fi
+exit $((status == 0 ? 1 : status))

@@ -28,6 +28,8 @@ using Gathered = PlainVector<std::string>;
 struct NeedsGlibcxxUseCxx11Abi {};
 using Gathered = NeedsGlibcxxUseCxx11Abi;
 #endif
+
+LANDFALL_API void count_in_exit_status(const Error& error) noexcept;
 }  // namespace detail
 
 /// How ranks find each other before the job exists. Job() picks one for the launcher that it finds;
@@ -52,8 +54,9 @@ class LANDFALL_API Bootstrap {
   virtual void left() noexcept {}
 
   /// Passes on the error that ended the job on this rank, for a launcher's summary. Called at most
-  /// once, from any thread.
-  virtual void report(const Error& /*error*/) noexcept {}
+  /// once, from any thread. Unless it is overridden, `landfall run` fails even if the rank then
+  /// exits with 0.
+  virtual void report(const Error& error) noexcept { detail::count_in_exit_status(error); }
 };
 
 /// A Bootstrap for anything that has a call like MPI_Allgatherv.

@@ -1,12 +1,15 @@
-# The launcher exits with 0 after a failed job that has a Bootstrap of its own
+# The launcher exited with 0 after a failed job that had a Bootstrap of its own
 
-**Open.** The manual once stated this as a rule.
+**Found by** an independent tester (a model).
 
-**How it shows.** The job fails, and every rank handles its error and exits with 0. So does `landfall run`, where it would exit with 1 under the usual `Bootstrap`.
-Any other exit status of a rank, and any crash, is passed on.
+**How it showed.** The job failed, and every rank handled its error and exited with 0. So did `landfall run`.
 
-**Cause.** The launcher sees such a `Job` [join and leave](own-bootstrap-reruns-finished-job.md), but takes its exit status only from what a `Bootstrap` passes on.
+**Cause.** The launcher took its exit status only from what a `Bootstrap` passes on.
 
-**Not fixed**, since programs that provoke failures keep them out of the status in this way, as the system tests do. They need another way to say so first.
+**Fix.** The default of `Bootstrap::report` tells the launcher, which counts the error if that rank exits with 0. A program that provokes failures, as the system tests do, overrides `report`.
 
-**Test.** `known.own-bootstrap-hides-failure`.
+**Not chosen.** To count every halt would leave those programs, and `shmem_global_exit(0)`, no way out. A join that fails does not count, since a program may do without that job.
+
+**Cost.** The default is inline, so a C++ program gets the fix when it is compiled again.
+
+**Test.** `restart.ends.Faults`, `test_a_failed_job_with_its_own_bootstrap_fails_the_run_though_its_ranks_exit_with_0`.

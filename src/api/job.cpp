@@ -8,7 +8,9 @@
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
 #include "base/log.hpp"
+#include "bootstrap/launcher_ending.hpp"
 #include "checkpoint/checkpoints.hpp"
+#include "checkpoint/run_end.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
@@ -33,6 +35,20 @@ Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
             std::as_writable_bytes(std::span(shares)));
   registration->joined(shares);
   return Team(std::make_shared<Team::State>(session, detector, kWorldContext, everybody));
+}
+
+RunEnd agree_on_end(Team::State& world, const Registration& registration) {
+  auto worst =
+      static_cast<std::uint64_t>(judge_end({.have_left = true,
+                                            .is_marked_unfinished = registration.is_unfinished(),
+                                            .was_told_to_end = launcher_has_told_to_end()}));
+  world.vote({.operation = Operation::parting,
+              .scalar = Scalar::u64,
+              .reduction = Reduction::max,
+              .bytes = sizeof worst},
+             std::as_writable_bytes(std::span(&worst, 1)));
+  tell_launcher(kJobEndsRequest, {std::to_string(worst), registration.may_rerun() ? "1" : "0"});
+  return static_cast<RunEnd>(worst);
 }
 
 std::unique_ptr<Bootstrap> usable(std::unique_ptr<Bootstrap> bootstrap) {
@@ -98,9 +114,14 @@ void Job::leave() {
     session_->queues().state.compare_exchange_strong(running, RankState::leaving);
   }
   try {
+    const RunEnd end = agree_on_end(*world_.state_, *session_->registration);
+    if (session_->checkpoints) session_->checkpoints->end(end == RunEnd::finished);
+    // A vote counts even if its rank has died since. This one shows that all have outlived the
+    // waits for the last rank and for the disk.
     world_.state_->vote({.operation = Operation::leave});
   } catch (const Error& error) {
     abort(error.what());  // There is no way back for a rank that others know to be leaving.
+    if (session_->checkpoints) session_->checkpoints->revoke_end();
     throw;
   }
   session_->registration->left();
@@ -110,7 +131,6 @@ void Job::leave() {
   call.await_unlocked([&] {
     session_->await_engine_exit();
     call.timeline().finish();
-    if (session_->checkpoints) session_->checkpoints->end(true);
   });
   call.release_port();
 }

@@ -19,8 +19,8 @@ bool closing_on_error(Session::Call& call, Step& step, Body body) {
 }
 
 bool has_leaver(const VoteHeader& decision) {
-  return decision.arguments.operation == Operation::leave ||
-         (decision.dissenter >= 0 && decision.dissent.operation == Operation::leave);
+  return decision.arguments.operation == Operation::parting ||
+         (decision.dissenter >= 0 && decision.dissent.operation == Operation::parting);
 }
 
 /// Whether a decision that `rank` has may take any time to get here. A leader on its way may live
@@ -102,7 +102,7 @@ void Request::withdraw(Session::Call& call) {
 
 VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values, Time now) {
   const VoteHeader decision = step_.decision().header;
-  const bool is_leaving = step_.vote().arguments.operation == Operation::leave;
+  const bool is_leaving = step_.vote().arguments.operation == Operation::parting;
   const Time started_at = step_.started_at();
   const StepReport report = step_.report(now);
   if (decision.agreed()) std::ranges::copy(step_.decision().values, values.begin());
@@ -115,7 +115,9 @@ VoteHeader Request::conclude(Session::Call& call, std::span<std::byte> values, T
     }
     throw mismatch_error(decision, team_.members());
   }
-  if (decision.arguments.operation == Operation::watch) return decision;
+  if (decision.arguments.operation == Operation::watch ||
+      decision.arguments.operation == Operation::leave)
+    return decision;
   if (decision.arguments.operation != Operation::join) call.last_step() = report;
   call.activity().on_step(decision.arguments.operation, team_.size(),
                           report.last_rank == session_.rank(), started_at, now);

@@ -50,10 +50,13 @@ Request Team::State::start(const Turn&, Session::Call& call, VoteHeader vote,
 VoteHeader Team::State::step(const Turn& turn, const VoteHeader& vote, const Schedule* schedule,
                              std::span<std::byte> values) {
   const Operation operation = vote.arguments.operation;
-  Session::Call call(*session_, to_string(operation), next_step());
+  // To the program, both votes of leaving are one step.
+  const bool is_second = operation == Operation::leave;
+  Session::Call call(*session_, to_string(operation), next_step() - (is_second ? 1 : 0));
   using WaitKind = DeadlockDetector::Kind;
   const DeadlockDetector::Wait wait(
-      *detector_, call, operation == Operation::leave ? WaitKind::leave : WaitKind::step,
+      *detector_, call,
+      is_second || operation == Operation::parting ? WaitKind::leave : WaitKind::step,
       to_string(operation));
   return start(turn, call, vote, schedule, values).wait(call, values, [&] { wait.look(); });
 }

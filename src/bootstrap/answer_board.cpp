@@ -26,6 +26,7 @@ struct AnswerBoard::Header {
   /// The launcher's. It and `failure` keep their places in every version, so that all can refuse.
   std::array<char, 32> version;
   std::atomic<bool> serves_mpi;
+  std::atomic<bool> tells_to_end;
 };
 
 AnswerBoard::AnswerBoard(int fd) : fd_(fd) {
@@ -46,6 +47,10 @@ std::string AnswerBoard::version() const { return header_->version.data(); }
 bool AnswerBoard::serves_mpi() const { return header_->serves_mpi; }
 
 void AnswerBoard::set_serves_mpi() { header_->serves_mpi = true; }
+
+bool AnswerBoard::tells_to_end() const { return header_->tells_to_end; }
+
+void AnswerBoard::tell_to_end() { header_->tells_to_end = true; }
 
 void AnswerBoard::post(std::string_view answer) {
   if ((header_->state & kFailed) != 0) return;

@@ -25,6 +25,10 @@ class AnswerBoard {
   bool serves_mpi() const;
   void set_serves_mpi();
 
+  /// Whether the launcher gives its ranks a signal to end. It says so here first.
+  bool tells_to_end() const;
+  void tell_to_end();
+
   void post(std::string_view answer);
   void fail(std::string_view reason);
 

@@ -137,11 +137,13 @@ HaltReporter::HaltReporter() {
 }
 
 void HaltReporter::send_bulletin(int file) const {
+  if (socket_ >= 0) send_patiently(socket_, pack({kBulletinRequest, std::to_string(rank_)}), file);
+}
+
+void send_patiently(int socket, std::string_view request, int attached) {
   constexpr int kMillisecondsBetween = 2;
-  if (socket_ < 0) return;
-  const std::string request = pack({kBulletinRequest, std::to_string(rank_)});
   for (;; ::poll(nullptr, 0, kMillisecondsBetween)) {
-    const int error = send_packet(socket_, request, file);
+    const int error = send_packet(socket, request, attached);
     if (error != EAGAIN && error != ETOOMANYREFS) return;
   }
 }

@@ -48,6 +48,9 @@ struct LauncherLink {
 LauncherLink open_link(const std::string& link);
 std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link);
 
+/// Waits while the launcher is behind. `attached` is a descriptor or -1.
+void send_patiently(int socket, std::string_view request, int attached);
+
 /// Tells `landfall run`, if that has started this process, that its job has failed. A rank that
 /// waits inside MPI never gets its error, and a communicator passes none on.
 class HaltReporter {

@@ -133,9 +133,9 @@ std::optional<std::uint64_t> Checkpoints::step_on_disk() {
 
 bool Checkpoints::wait_for_disk() { return disk_ && confirmed_ && disk_->wait(*confirmed_); }
 
-void Checkpoints::end(bool has_left) noexcept {
+void Checkpoints::end(bool is_finished) noexcept {
   // A Job that could not restore the run's checkpoint has not finished that run.
-  if (disk_) disk_->end(has_left && confirmed_ && !registration_.is_unfinished());
+  if (disk_) disk_->end(is_finished && confirmed_);
 }
 
 void Checkpoints::catch_up() {

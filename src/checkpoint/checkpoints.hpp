@@ -25,7 +25,11 @@ class Checkpoints {
   std::optional<std::uint64_t> step_on_disk();
   bool wait_for_disk();
   /// Not collective. Once the job is over, waits for the last checkpoint to reach the disk.
-  void end(bool has_left) noexcept;
+  void end(bool is_finished) noexcept;
+  /// The job has failed, so its folder must not say that it has finished.
+  void revoke_end() noexcept {
+    if (disk_) disk_->revoke_end();
+  }
 
  private:
   /// Room for one checkpoint.

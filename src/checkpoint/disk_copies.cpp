@@ -19,6 +19,7 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
       holder_(holder),
       together_(std::move(together)),
       aside_(memory) {
+  keep_watched_marks();
   int local_ranks = 0;
   for (int rank = 0; rank < job.size(); ++rank) {
     if (job.node_of(rank) != job.node()) continue;
@@ -157,8 +158,7 @@ std::optional<Offer> DiskCopies::load() {
     if (claim == 0 && !has_met_damage) return std::nullopt;
     if (claim == 0) {
       const std::string loss = fmt::format(
-          "every checkpoint in {} is damaged or missing. To begin afresh, remove the folder or "
-          "choose another",
+          "every checkpoint in {} is damaged or missing. To begin afresh, choose another folder",
           registration_.checkpoint_dir());
       holder_.note_refusal("found that " + loss);
       give_up(loss);
@@ -285,13 +285,22 @@ bool DiskCopies::flush(std::uint64_t step) {
          !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kIsOnDisk));
 }
 
-void DiskCopies::end(bool is_finished) noexcept try {
+void DiskCopies::end(bool is_finished) noexcept {
   if (std::exchange(has_ended_, true)) return;
-  line_->end(is_finished);
-  watch_exit_status({is_finished ? registration_.checkpoint_dir() : "", registration_.name(),
-                     registration_.id(), disk::patience_of(settings_)});
-} catch (const std::bad_alloc&) {
-  // The run then counts as finished whatever the exit status.
+  try {
+    if (is_finished) {
+      watch_exit_status(registration_.id(), {registration_.checkpoint_dir(), registration_.name()},
+                        disk::patience_of(settings_));
+    }
+    is_marked_finished_ = is_finished;
+  } catch (const std::bad_alloc&) {
+    // The run can then be resumed, as if this rank had been killed.
+  }
+  line_->end(is_marked_finished_);
+}
+
+void DiskCopies::revoke_end() noexcept {
+  if (std::exchange(is_marked_finished_, false)) revoke_watched_marks();
 }
 
 }  // namespace landfall

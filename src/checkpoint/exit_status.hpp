@@ -1,22 +1,17 @@
 #pragma once
 
-#include <cstdint>
-#include <string>
-
-#include "base/time.hpp"
+#include "checkpoint/disk/finished_mark.hpp"
 
 namespace landfall {
 
-/// A program may leave its Job in good order and then exit with an error, as `return 3` does. Its
-/// run has then not finished. The writer is gone by that time, so the rank tells the folder itself.
-struct LeftRun {
-  std::string root;  ///< --checkpoint-dir, or empty if the run was not marked as finished.
-  std::string name;
-  std::uint64_t id = 0;
-  Duration patience{};
-};
+/// A program may leave its Job in good order and then fail. Its run has then not finished. If it
+/// exits with an error, it revokes the mark itself. If it is killed, `landfall run` does.
+void watch_exit_status(std::uint64_t id, const disk::FinishedMark& mark, Duration patience);
 
-/// Only the last call in a process counts.
-void watch_exit_status(LeftRun run);
+/// The program goes on to another run, so a failure from now on is not that of the earlier ones.
+void keep_watched_marks();
+
+/// For a failure of the Job itself, after its folder was marked.
+void revoke_watched_marks() noexcept;
 
 }  // namespace landfall

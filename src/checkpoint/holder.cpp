@@ -11,6 +11,7 @@
 #include "base/hash.hpp"
 #include "base/limit_hint.hpp"
 #include "base/waiting.hpp"
+#include "bootstrap/launcher_ending.hpp"
 #include "checkpoint/flush_output.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -64,7 +65,7 @@ void Holder::keep_trying(Duration each_try, const std::function<bool()>& succeed
 
 void Holder::tell(const char* kind, Fields arguments, int attached) const {
   if (socket_ < 0) return;
-  const std::string request = Registration::pack_request(kind, std::move(arguments));
+  const std::string request = pack_request(kind, std::move(arguments));
   keep_trying(2ms, [&] {
     if (send_packet(socket_, request, attached) == 0) return true;
     // The second is a limit on the descriptors that all of a user's processes have in flight.
@@ -154,8 +155,7 @@ void Holder::stop_to_move() const {
   } catch (const Error&) {
     // The first have been killed.
   }
-  while (send_packet(socket_, Registration::pack_request(kMovingRequest, {})) < 0 &&
-         errno == EAGAIN) {
+  while (send_packet(socket_, pack_request(kMovingRequest, {})) < 0 && errno == EAGAIN) {
     std::this_thread::sleep_for(2ms);
   }
   for (;;) std::raise(SIGSTOP);

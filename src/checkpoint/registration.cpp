@@ -16,6 +16,7 @@
 #include "base/hash.hpp"
 #include "base/valgrind.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
+#include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "checkpoint/input_watch.hpp"
 #include "settings/settings.hpp"
@@ -143,6 +144,7 @@ Registration::Shares Registration::shares() const {
 void Registration::joined(const Shares& sums) {
   const Settings settings = settings_from_environment();
   name_ = settings.job;
+  may_rerun_ = settings.reruns;
   id_ = sums[1];
   checkpoint_dir_ = settings.checkpoint_dir;
   if (!checkpoint_dir_.empty()) identity_ = describe_self();
@@ -172,11 +174,6 @@ int Registration::socket() const {
   if (!can_restart_) return -1;
   if (trouble_) throw Error(*trouble_);
   return socket_;
-}
-
-std::string Registration::pack_request(const char* kind, Fields arguments) {
-  arguments.insert(arguments.begin(), {kind, environment_value(kRankVariable).value_or("")});
-  return pack(arguments);
 }
 
 void Registration::tell(const char* kind, Fields arguments) const {

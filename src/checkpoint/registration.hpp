@@ -55,8 +55,7 @@ class Registration {
   /// The program has said that its run is to go on after this Job.
   bool is_unfinished() const { return is_unfinished_; }
   void mark_unfinished() { is_unfinished_ = true; }
-
-  static std::string pack_request(const char* kind, Fields arguments);
+  bool may_rerun() const { return may_rerun_; }
 
  private:
   void tell(const char* kind, Fields arguments) const;
@@ -75,6 +74,7 @@ class Registration {
   std::string checkpoint_dir_;
   disk::Identity identity_;
   bool is_unfinished_ = false;
+  bool may_rerun_ = false;
 };
 
 }  // namespace landfall

@@ -8,6 +8,7 @@
 #include "bench/options.hpp"
 #include "cli/checkpoints.hpp"
 #include "cli/doctor.hpp"
+#include "cli/finished.hpp"
 #include "cli/host_options.hpp"
 #include "cli/launch_options.hpp"
 #include "cli/status.hpp"
@@ -138,6 +139,11 @@ int dispatch(const std::vector<std::string>& words, const std::optional<Assignme
       "name and another command line");
   resume->type_name("NAME")->excludes(json);
 
+  CLI::App* finished = app.add_subcommand(
+      "finished", "For scripts: exit with 1 if a run has stopped before its end, or else with 0");
+  const auto* has_folder = finished->add_option(
+      "DIR", folder, "What --checkpoint-dir named. Without it, ask about this rank's last program");
+
   const auto end = words.end();
   const auto dashes = std::find(words.begin() + 1, end, "--");
   try {
@@ -153,6 +159,7 @@ int dispatch(const std::vector<std::string>& words, const std::optional<Assignme
   if (*doctor) return run_doctor();
   if (*resume) return resume_as(folder, new_name);
   if (*checkpoints) return run_checkpoints(folder, as_json);
+  if (*finished) return run_finished(*has_folder ? std::optional(folder) : std::nullopt);
   if (*status) return run_status(as_json);
   if (*summary) return run_summary(timelines);
   std::fputs(app.help().c_str(), stderr);

@@ -9,6 +9,7 @@
 
 #include "base/version.hpp"
 #include "bootstrap/compression.hpp"
+#include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
 #include "launcher/pmi/requests.hpp"
@@ -75,7 +76,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   if (request.size() < 2) throw Error(Code::startup, "it names no rank");
   const auto rank =
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
-  if (follow_mpi(rank, request, attached, now)) return;
+  if (follow_mpi(rank, request, attached, now) || follow_ending(rank, request, attached)) return;
   if (request.front() == kConfirmedRequest) outcome_.note_checkpoint();
   if (request.front() == kGatherRequest) {
     if (const std::string version = request.size() > 3 ? request[3] : "";
@@ -83,7 +84,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
       return refuse(describe_other_version("the library of " + launch_.layout.name_rank(rank),
                                            version, "its launcher"));
     }
-    joined_[rank] = sender;
+    note_process(rank, sender);
     outcome_.note_gather(rank);
     contribute(rank, request[2], now);
   } else if (is_message(request, kJoinedRequest, 1)) {
@@ -109,7 +110,10 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     suspects_until_ = now + kTimeToGiveUp;
   } else if (follow_job(rank, request, sender)) {
     const bool has_all_ranks = request.size() > 2 && !request[2].empty();
-    if (checkpoints_ != nullptr && has_all_ranks) checkpoints_->serve(rank, request, {});
+    // A Job that was cut short keeps its checkpoint, as one that has failed does.
+    const bool is_cut_short = request.front() == kJobLeftRequest && outcome_.was_a_job_cut_short();
+    if (checkpoints_ != nullptr && has_all_ranks && !is_cut_short)
+      checkpoints_->serve(rank, request, {});
   } else if (checkpoints_ == nullptr || !checkpoints_->serve(rank, request, std::move(attached))) {
     throw Error(Code::startup,
                 fmt::format("it is unknown to version {} of Landfall", own_version()));
@@ -118,12 +122,37 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
 
 bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
   if (is_message(request, kJobFormsRequest, 1)) {
-    if (!outcome_.is_in_a_job(rank)) joined_[rank] = sender;  // Not a helper's process.
+    if (!outcome_.is_in_a_job(rank)) note_process(rank, sender);  // Not a helper's process.
     outcome_.note_gather(rank);
   } else if (is_message(request, kJobJoinedRequest, 3)) {
     outcome_.note_join(rank, Outcome::Witness::job);
   } else if (is_message(request, kJobLeftRequest, 2)) {
     outcome_.note_leave(rank, Outcome::Witness::job);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void GatherService::note_process(int rank, pid_t process) {
+  if (std::exchange(joined_[rank], process) != process) outcome_.note_next_program(rank);
+}
+
+bool GatherService::follow_ending(int rank, const Fields& request, const Fd& attached) {
+  if (is_message(request, kJobEndsRequest, 3)) {
+    constexpr auto kWorst = static_cast<int>(RunEnd::cut_short);
+    outcome_.note_job_end(rank, static_cast<RunEnd>(parse_count(request[2], 0, kWorst)),
+                          request[3] == "1");
+  } else if (is_message(request, kMarksRequest, 4)) {
+    outcome_.note_mark(rank, parse_count(request[4], 0, UINT64_MAX), {request[2], request[3]});
+  } else if (is_message(request, kKeepsMarksRequest, 1)) {
+    outcome_.keep_marks();
+  } else if (is_message(request, kExitsWellRequest, 1)) {
+    outcome_.note_program_success(rank);
+  } else if (is_message(request, kOwnReportRequest, 2)) {
+    outcome_.note_own_report(rank, request[2]);
+  } else if (is_message(request, kHasFinishedRequest, 1)) {
+    send_packet(attached.get(), outcome_.has_program_finished(rank) ? "1" : "0");
   } else {
     return false;
   }

@@ -38,6 +38,8 @@ class GatherService {
   /// As in Rendezvous.
   void excuse(Duration pause) { put_off(deadline_, pause); }
 
+  /// Before the ranks get a signal to end, so that no Job that leaves for it counts as finished.
+  void tell_to_end() { board_.tell_to_end(); }
   void answer(std::string_view bytes);
   /// No gather can succeed any more. That is a failure only if one is under way, or begins later.
   /// It then counts against `culprit`, the node where a rank has exited, if there is one.
@@ -51,8 +53,11 @@ class GatherService {
   void handle(const Fields& request, pid_t sender, Fd attached, Time now);
   /// Returns whether the request is from a Job's Registration, about its coming or going.
   bool follow_job(int rank, const Fields& request, pid_t sender);
+  /// Returns whether the request is one of launcher_ending.hpp.
+  bool follow_ending(int rank, const Fields& request, const Fd& attached);
   /// Returns whether the request is from landfall-pmi.
   bool follow_mpi(int rank, const Fields& request, const Fd& attached, Time now);
+  void note_process(int rank, pid_t process);
   void enter_mpi(int rank, Time now);
   void enter_fence(const Fd& data, Time now);
   /// Fails the job, which must not go on as if a request had been served.

@@ -39,7 +39,33 @@ bool Outcome::has_joined_a_job() const {
   });
 }
 
+void Outcome::note_next_program(int rank) {
+  program_ends_.erase(rank);
+  note_program_success(rank);
+}
+
+void Outcome::note_job_end(int rank, RunEnd end, bool may_rerun) {
+  may_rerun_ = may_rerun;
+  leaving_.insert(rank);
+  program_ends_[rank] = std::max(program_ends_[rank], end);
+  // The ranks know better whether a signal came before they began to leave.
+  told_to_end_.erase(rank);
+  was_a_job_cut_short_ |= end == RunEnd::cut_short;
+}
+
+void Outcome::note_mark(int rank, std::uint64_t id, disk::FinishedMark mark) {
+  marks_[id] = std::move(mark);
+  may_spoil_mark_.insert(rank);
+}
+
+void Outcome::note_mpi_finalize(int rank) {
+  in_mpi_.erase(rank);
+  left_within_mpi_.erase(rank);
+}
+
 void Outcome::note_leave(int rank, Witness witness) {
+  leaving_.erase(rank);
+  if (is_in_mpi(rank)) left_within_mpi_.insert(rank);
   ++tallies_[{rank, witness}].leaves;
   if (!is_in_a_job(rank)) have_left_.insert(rank);
 }
@@ -57,7 +83,9 @@ void Outcome::note_exit(int rank, int status) {
     if (would_report) ended_alone_.insert(layout_.node_of(rank));
     was_given_up_ |= would_report && !is_crash(code);
   }
+  if (!is_bad) note_program_success(rank);
   if (status == 0) {
+    if (own_reports_.contains(rank)) note_error(own_reports_.at(rank));
     if (joins > leaves) note_error(layout_.name_rank(rank) + " exited without leaving the job");
     if (is_in_mpi(rank)) note_error(layout_.name_rank(rank) + " exited without MPI_Finalize");
     return;
@@ -123,6 +151,41 @@ void Outcome::note_error(const std::string& message) {
 
 void Outcome::note_interrupt(int signal) {
   if (!failed() && interrupt_ == 0) interrupt_ = signal;
+}
+
+void Outcome::note_told_to_end(int rank) {
+  const bool is_done = has_left(rank) && is_in_mpi(rank) == has_left_within_mpi(rank);
+  if (!is_done && !leaving_.contains(rank)) told_to_end_.insert(rank);
+}
+
+void Outcome::note_end_of_ranks(int ranks) {
+  if (!failed() && end(ranks) == RunEnd::cut_short)
+    note_error("the ranks were told to end before they had finished");
+}
+
+RunEnd Outcome::end(int ranks, bool is_on_trial) const {
+  const bool is_marked = std::ranges::any_of(
+      program_ends_, [](const auto& each) { return each.second == RunEnd::stopped; });
+  // A shutdown signals the ranks too, which may have stopped before the launcher could tell them.
+  return judge_end({.have_left = all_ranks_have_left(ranks),
+                    .is_marked_unfinished = is_marked,
+                    .was_told_to_end = was_a_job_cut_short_ || !told_to_end_.empty() ||
+                                       (is_marked && interrupt_ != 0),
+                    .has_failed = failed(),
+                    .is_in_mpi = !in_mpi_.empty(),
+                    .may_rerun = may_rerun_ && !has_given_up_,
+                    .is_on_trial = is_on_trial});
+}
+
+bool Outcome::has_program_finished(int rank) const {
+  const auto found = program_ends_.find(rank);
+  return found != program_ends_.end() && found->second == RunEnd::finished &&
+         have_left_.contains(rank);
+}
+
+disk::FinishedMarks Outcome::doubtful_marks() const {
+  const bool has_script_failed = has_bad_exit_ || !stragglers_.empty();
+  return has_script_failed && may_spoil_mark_.empty() ? disk::FinishedMarks{} : marks_;
 }
 
 void Outcome::note_straggler(int rank) {

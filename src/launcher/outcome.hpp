@@ -5,35 +5,51 @@
 #include <string>
 #include <vector>
 
+#include "checkpoint/disk/finished_mark.hpp"
+#include "checkpoint/run_end.hpp"
 #include "launcher/layout.hpp"
 
 namespace landfall {
 
-/// Picks the first cause of a failure out of all that follows from it.
+/// Gathers the facts of how the ranks here end, and picks the first cause of a failure out of all
+/// that follows from it.
 class Outcome {
  public:
   /// Every Job says when it joins and leaves. So does its Bootstrap, unless that is the program's
-  /// own, and keeps the Job out of the exit status.
+  /// own.
   enum class Witness { bootstrap, job };
 
   explicit Outcome(const JobLayout& layout) : layout_(layout) {}
 
   void note_gather(int rank) { have_left_.erase(rank); }
   void note_join(int rank, Witness witness) { ++tallies_[{rank, witness}].joins; }
+  /// Another process of the rank forms a Job.
+  void note_next_program(int rank);
+  /// All ranks of its Job have called leave, and agree on `end`. `may_rerun` is its LANDFALL_RERUN.
+  void note_job_end(int rank, RunEnd end, bool may_rerun);
   void note_leave(int rank, Witness witness);
+  void note_mark(int rank, std::uint64_t id, disk::FinishedMark mark);
+  void keep_marks() { marks_.clear(); }
+  /// The process that made the mark exits with 0.
+  void note_program_success(int rank) { may_spoil_mark_.erase(rank); }
   /// A rank ended by itself, with this wait status.
   void note_exit(int rank, int status);
   /// An error from another node or the launcher.
   void note_error(const std::string& message);
   /// An error from `reporter`. The rank and the node at fault are -1 if it names none.
   void note_report(int reporter, const std::string& message, int rank, int node);
+  /// An error from a Bootstrap of the program's own. It counts only if the rank exits with 0, and
+  /// blames no node, since that job may have other numbers.
+  void note_own_report(int rank, const std::string& message) {
+    own_reports_.try_emplace(rank, message);
+  }
   /// A rank's error was that some node went unheard.
   void note_unheard_node() { has_unheard_node_ = true; }
   /// A rank's error was that some rank aborted the job.
   void note_abort() { was_given_up_ = true; }
   /// The rank has called MPI_Init.
   void note_mpi_init(int rank) { in_mpi_.insert(rank); }
-  void note_mpi_finalize(int rank) { in_mpi_.erase(rank); }
+  void note_mpi_finalize(int rank);
   void note_mpi_abort(int rank, int status);
   /// Returns whether the rank has called MPI_Abort since this was last asked.
   bool take_mpi_abort(int rank) { return aborting_.erase(rank) != 0; }
@@ -44,15 +60,32 @@ class Outcome {
   /// The ranks have been told that this node lacks memory. With -1, that is too long ago to matter.
   void note_shortage(int node) { shortage_ = {node}; }
   void note_checkpoint() { shortage_.was_outlived = true; }
-  /// SIGINT or the like. It is a failure only if a rank then fails.
+  /// The launcher has got SIGINT or the like.
   void note_interrupt(int signal);
+  /// The rank gets that signal.
+  void note_told_to_end(int rank);
   /// The launcher had to end a rank.
   void note_straggler(int rank);
+  /// All ranks here are gone. A run that was cut short fails, even if they exited with 0.
+  void note_end_of_ranks(int ranks);
+
+  /// How the run has ended for this many ranks. `is_on_trial` is as in EndFacts.
+  RunEnd end(int ranks, bool is_on_trial = false) const;
+  /// Whether every Job of the rank's last program has run to its end.
+  bool has_program_finished(int rank) const;
+  /// Whether a rank waits in leave for the disk, and so makes no step.
+  bool is_a_rank_leaving() const { return !leaving_.empty(); }
+  /// Whether the rank has left a Job since MPI_Init, and has yet to finalize.
+  bool has_left_within_mpi(int rank) const { return left_within_mpi_.contains(rank); }
+  /// Those that are false unless the run succeeds. They stay if a script has gone on from them.
+  disk::FinishedMarks doubtful_marks() const;
 
   /// Whether a rank has died of SIGINT or SIGTERM, which somebody must have sent.
   bool a_rank_was_interrupted() const { return a_rank_was_interrupted_; }
   /// Whether this many ranks have left their last job in good order, however they then exited.
   bool all_ranks_have_left(int ranks) const { return std::ssize(have_left_) == ranks; }
+  /// Whether a Job has left in good order, but after a signal to end.
+  bool was_a_job_cut_short() const { return was_a_job_cut_short_; }
   bool has_bad_exit() const { return has_bad_exit_; }
   /// Where the failure seems to have begun, or -1.
   int blamed_node() const { return blamed_node_; }
@@ -64,6 +97,7 @@ class Outcome {
   /// Whether any rank here ever has.
   bool has_joined_a_job() const;
   bool is_in_a_job(int rank) const;
+  bool has_left(int rank) const { return have_left_.contains(rank); }
   bool is_in_mpi(int rank) const { return in_mpi_.contains(rank); }
   /// Whether a rank here has seen its job fail. The others then do at about the same time.
   bool has_report() const { return !have_reported_.empty(); }
@@ -97,6 +131,7 @@ class Outcome {
   int blamed_node_ = -1;
   Shortage shortage_;
   std::set<int> have_reported_;
+  std::map<int, std::string> own_reports_;  ///< By rank.
   bool has_given_up_ = false;  ///< A rank exited or aborted before it knew of a failure.
   bool was_given_up_ = false;
   std::set<int> ended_alone_;  ///< Nodes where a rank surely knew of none when it ended.
@@ -104,7 +139,15 @@ class Outcome {
   bool has_bad_exit_ = false;
   bool has_unheard_node_ = false;
   std::set<int> have_left_;
+  std::set<int> leaving_;
+  std::map<int, RunEnd> program_ends_;  ///< By rank, the worst of its last program's Jobs.
+  std::set<int> told_to_end_;
+  bool was_a_job_cut_short_ = false;
+  bool may_rerun_ = false;
+  disk::FinishedMarks marks_;
+  std::set<int> may_spoil_mark_;  ///< Ranks whose programs are not known to have succeeded.
   std::set<int> in_mpi_;
+  std::set<int> left_within_mpi_;
   std::set<int> aborting_;
   std::map<std::pair<int, Witness>, Tally> tallies_;  ///< By rank.
   std::vector<int> stragglers_;

@@ -9,6 +9,7 @@
 #include "base/clock.hpp"
 #include "base/engine_exit.hpp"
 #include "base/log.hpp"
+#include "checkpoint/disk/writer_link.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -74,7 +75,9 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
     advance(now);
     if (is_over()) break;
   }
-  if (outcome_.failed()) log_line("{}", outcome_.summary());
+  if (!outcome_.failed()) return 0;
+  disk::revoke(outcome_.doubtful_marks(), disk::patience_of(settings_));
+  log_line("{}", outcome_.summary());
   return outcome_.exit_status();
 }
 
@@ -151,6 +154,7 @@ void Supervisor::talk(Time now) {
   if (now >= next_look_) look(now);
   if (now >= next_machine_look_) look_for_lost_mpi(now);
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
+  if (ranks_are_gone()) outcome_.note_end_of_ranks(launch_.end_rank() - launch_.first_rank());
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
     begin_ending(now, time_for_survivors(settings_));
@@ -252,10 +256,13 @@ void Supervisor::fail_to_start(const Error& error) {
 void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
   excuse_own_pause(now);  // Before a grace begins that it would lengthen.
   if (signal.number == SIGCHLD) return;
-  pass_on(signal);
-  if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
+  if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return pass_on(signal);
 
+  gather_.tell_to_end();
   outcome_.note_interrupt(signal.number);
+  gather_.advance(now);  // Ranks may have left by now.
+  for (const auto& [pid, rank] : running_) outcome_.note_told_to_end(rank.number);
+  pass_on(signal);
   if (!started_) outcome_.note_error("still waiting for the other nodes");
   if (interrupted_at_ == kNever) {
     interrupted_at_ = now;
@@ -267,8 +274,6 @@ void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
 
 void Supervisor::pass_on(const ReceivedSignal& signal) const {
   const ProcessTable table;
-  // A run that ends in good order because of the signal has not finished.
-  for (const Process& writer : find_writers(table)) ::kill(writer.pid, signal.number);
   for (const auto& [pid, rank] : running_) {
     // A shell around the program would die of the signal, and not pass it on.
     const pid_t joined = gather_.joined_process(rank.number);
@@ -297,10 +302,19 @@ void Supervisor::reap(Time now) {
     gather_.advance(now);
     const Rank& rank = ended.mapped();
     if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
-    if (!rank.told_to_end && status == 0 && checkpoints_ != nullptr) checkpoints_->note_end();
+    note_last_job(pid, rank, !rank.told_to_end && status == 0);
     gather_.close(outcome_.describe_exit(rank.number, status), launch_.layout.node_of(rank.number));
     follow_orphan(rank);
   }
+}
+
+void Supervisor::note_last_job(pid_t pid, const Rank& rank, bool has_succeeded) {
+  // No script can have gone on from a program that was the rank itself, or had yet to finalize.
+  const bool had_no_sequel =
+      has_succeeded ||
+      (pid == gather_.joined_process(rank.number) && outcome_.has_left(rank.number)) ||
+      outcome_.has_left_within_mpi(rank.number);
+  if (had_no_sequel && checkpoints_ != nullptr) checkpoints_->note_end();
 }
 
 void Supervisor::follow_orphan(const Rank& rank) {
@@ -438,6 +452,7 @@ void Supervisor::end_stragglers(Time now) {
         stopped || kills_ranks_ || (rank.told_to_end && now >= *rank.told_to_end + kTermToKill);
     if (rank.told_to_end && !kill) continue;
     rank.told_to_end = rank.told_to_end.value_or(now);
+    gather_.tell_to_end();
     for (const pid_t each : find_program(pid, rank, table)) {
       ::kill(each, kill ? SIGKILL : SIGTERM);
       if (kill) killed_.insert(each);
@@ -447,6 +462,7 @@ void Supervisor::end_stragglers(Time now) {
   }
   // A rank that is stuck in the kernel is never reaped. It goes the way of other leftovers.
   for (const pid_t pid : killed) {
+    note_last_job(pid, running_.at(pid), false);
     gather_.close(outcome_.describe_exit(running_.extract(pid).mapped().number, SIGKILL));
   }
   next_sweep_ = std::min(now + kSweepInterval, end_of_mpi_ > now ? end_of_mpi_ : kNever);

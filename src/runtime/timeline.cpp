@@ -135,7 +135,7 @@ void Timeline::record(int node, std::uint64_t context, Operation operation, Time
                    work.count() / 1000, blocked.count() / 1000);
     at += length;
   }
-  if (node_ != nullptr && (end >= links_due_ || operation == Operation::leave)) {
+  if (node_ != nullptr && (end >= links_due_ || operation == Operation::parting)) {
     events += links_event(*node_, joined_at_, end);
     // Sooner at first, or a short job that fails would show only its start-up.
     links_due_ = end + std::min(kLinksPeriod, end - joined_at_);

@@ -69,6 +69,7 @@ if(TARGET example-checkpoint-restart)
   add_launch_tests(whole_jobs CLASSES Example LABELS no-sanitizer)
 endif()
 add_launch_tests(other_launchers CLASSES Mpich Strangers Slurm LABELS no-sanitizer)
+add_launch_tests(until_done CLASSES Requeues LABELS no-sanitizer)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST launch.rendezvous.Meeting launch.silence.Suspension launch.silence.DeadEngine
              launch.silence.StuckLane launch.silence.Containers launch.silence.Startup

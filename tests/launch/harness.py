@@ -179,6 +179,11 @@ class LaunchTest(unittest.TestCase):
         self.assertEqual(started.finish(), 0, started.text)
         return started.text
 
+    def stops(self, started, number):
+        """Checks that all ranks have answered this signal by exiting with 0."""
+        self.fails(started, "told to end before they had finished", status=128 + number)
+        return started.text
+
     def fails(self, started, *causes, status=None):
         """Checks for one line from the launcher, which names all the causes."""
         self.assertNotEqual(started.finish(), 0, started.text)

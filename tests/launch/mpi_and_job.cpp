@@ -2,6 +2,7 @@
 
 #include <mpi.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <memory>
@@ -9,6 +10,23 @@
 
 #include "landfall/landfall.hpp"
 #include "landfall/mpi.hpp"
+
+namespace {
+
+bool is(const char* variable, std::string_view value) {
+  const char* actual = std::getenv(variable);
+  return actual != nullptr && actual == value;
+}
+
+void count_in_checkpoint(landfall::Job& job) {
+  int count = 0;
+  job.restore(count);
+  ++count;
+  job.checkpoint(count, count);
+  std::printf("%d has counted to %d\n", job.rank(), count);
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   std::unique_ptr<landfall::Job> job;
@@ -29,6 +47,9 @@ int main(int argc, char** argv) {
     if (step == "vanish") std::_Exit(landfall::detect_bootstrap() ? 0 : 1);
     if (step.starts_with("sh=") && std::system(argv[index] + 3) != 0) return 1;
     if (step == "leave") job.reset();
+    if (step == "count" && job) count_in_checkpoint(*job);
+    if (step == "die_once" && is("LANDFALL_RANK", "1") && is("LANDFALL_RESTARTS", "0"))
+      std::raise(SIGKILL);
     if (step == "swap") job.swap(other);
     if (step == "abort" && job && job->rank() == 1) job->abort("diverged");
     if (step == "mpi") {

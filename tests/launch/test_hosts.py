@@ -214,7 +214,10 @@ class Signals(HostsTest):
                                     "await_signal")
                 job.await_text("ready", 3)
                 os.killpg(job.process.pid, number)
-                self.assertEqual(self.succeeds(job).count(f"signal {number}"), 3, job.text)
+                status = 0 if number == signal.SIGUSR1 else 128 + number
+                self.assertEqual(job.finish(), status, job.text)
+                self.assertEqual(job.text.count(f"signal {number}"), 3, job.text)
+                self.assertNotRegex(job.text, "had to end|killed|restart")
 
     def test_that_end_the_ranks_give_their_status_and_no_restart(self):
         for options in ("", "--max-restarts 1 --spare-nodes 1"):
@@ -237,7 +240,7 @@ class Signals(HostsTest):
         job.process.send_signal(signal.SIGTERM)
         time.sleep(0.3)  # SIGUSR1 would overtake it.
         job.process.send_signal(signal.SIGUSR1)
-        self.assertIn("signal 10", self.succeeds(job))
+        self.assertIn("signal 10", self.stops(job, signal.SIGTERM))
 
     def test_end_the_wait_for_a_host(self):
         self.set_carrier("[ $1 = b ] && echo calling >&2 && exec sleep 1000")

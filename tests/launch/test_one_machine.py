@@ -253,7 +253,7 @@ class Signals(LaunchTest):
             before = job.text.count(f"signal {number:d}")
             job.process.send_signal(number)
             job.await_text(f"signal {number:d}", before + 2)
-        self.succeeds(job)
+        self.stops(job, signal.SIGTERM)
 
     def test_for_the_group_leave_a_program_its_grace_though_its_wrapper_dies(self):
         program = f"{GATHER} block gather=1 say=ready await_signal sleep=4s say=saved"
@@ -311,7 +311,7 @@ class Signals(LaunchTest):
         os.write(keyboard, b"\x03")
         job.await_text("signal 2", 2)
         job.process.send_signal(signal.SIGUSR1)
-        self.assertEqual(self.succeeds(job).count("signal 10"), 2)
+        self.assertEqual(self.stops(job, signal.SIGINT).count("signal 10"), 2)
         os.close(keyboard)
         os.close(terminal)
 
@@ -322,7 +322,7 @@ class Signals(LaunchTest):
                           "await_signal", preexec_fn=lambda: os.close(os.open(name, os.O_RDWR)))
         job.await_text("ready", 2)
         os.write(keyboard, b"\x03")
-        self.assertEqual(self.succeeds(job).count("signal 2"), 2)
+        self.assertEqual(self.stops(job, signal.SIGINT).count("signal 2"), 2)
         os.close(keyboard)
         os.close(terminal)
 

@@ -137,6 +137,12 @@ class OpenMpi(JoinTest):
         job = self.launch("", sys.executable, "rank.py")
         self.assertEqual(self.succeeds(job).split("\n")[:3], ["b''", "b''", "cmd=initack"])
 
+    def test_a_death_between_leave_and_mpi_finalize_brings_a_restart_from_the_checkpoint(self):
+        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", '"$@"; exit', "sh",
+                          BIN / "mpi_and_job", "init", "join_mpi", "count", "leave", "mpi",
+                          "die_once", "mpi", "finalize", env=self.environment())
+        self.assertEqual(self.succeeds(job).count("has counted to 2"), 2, job.text)
+
     def test_lone_worlds_under_landfall_run_are_refused(self):
         without_pmix = ("sh", "-c", 'unset $(env | grep -oE "^(PMI|OMPI_MCA_(ess|schizo))[^=]*"); '
                         'exec "$@"', "sh")
@@ -329,7 +335,7 @@ class Strangers(LaunchTest):
         self.assertIn("through PMIx", job.text)
 
 
-class Slurm(LaunchTest):
+class SlurmTest(LaunchTest):
     def in_slurm(self, script):
         if not all(shutil.which(program) for program in ("slurmctld", "slurmd", "sbatch")):
             self.cannot_run("Slurm is not installed")
@@ -341,6 +347,8 @@ class Slurm(LaunchTest):
         return self.succeeds(self.start(HERE / "with_slurm.sh", "bash", "-c", batch + script,
                                         env=env))
 
+
+class Slurm(SlurmTest):
     def test_the_example_with_pmix(self):
         text = self.in_slurm(f"batch {EXAMPLES}/job.sbatch stepping_rank 2")
         self.assertEqual(text.count("of 4 on"), 4, text)

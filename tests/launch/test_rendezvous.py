@@ -167,7 +167,7 @@ class Suspensions(JoinTest):
         job.await_text("signal 15")
         self.suspend_all()
         (self.folder / "go").touch()
-        self.succeeds(job)
+        self.stops(job, signal.SIGTERM)
 
 
 class Names(JoinTest):

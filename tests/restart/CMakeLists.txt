@@ -139,6 +139,8 @@ if(LANDFALL_FORTRAN)
 endif()
 add_restart_tests(hooks Cxx ${languages})
 add_restart_tests(versions Versions)
+add_restart_tests(ends Signals Faults Scripts FailingDisks)
+set_tests_properties(restart.ends.FailingDisks PROPERTIES LABELS no-sanitizer)
 add_restart_tests(disk Resuming Owners Rivals Damage PausedWriters ${languages})
 # A sanitizer's runtime must come before any preloaded library.
 add_library(failing_disk MODULE failing_disk.c)
@@ -185,8 +187,8 @@ set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
 add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn OldHolders Lenders
                   EarlierHolders Finishers ReplacedPairs Rivals Hosts)
 add_restart_tests(shutdowns Holders Pairs Members Rolling Followers Links Heirs)
-add_restart_tests(pace Moves Stalls)
-set_tests_properties(restart.pace.Moves PROPERTIES LABELS no-sanitizer)
+add_restart_tests(pace Moves FailedMoves Stalls)
+set_tests_properties(restart.pace.Moves restart.pace.FailedMoves PROPERTIES LABELS no-sanitizer)
 add_restart_tests(followers Lines Losses StandIns Racks Pairs Outages Endings Twins Proxies)
 add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart SmallDatagrams Plans
                   Pairs ClosedPorts OutagesBehindClosedPorts LateFirewalls FixedPorts

@@ -326,6 +326,11 @@ void take_disk_step(landfall::Job& job, const State& state, const std::string& a
     state.say(job.wait_for_disk() ? "the disk has it" : "the disk lacks it");
   } else if (action == "unfinished") {
     job.mark_unfinished();
+  } else if (action == "tell_of_waiting") {
+    job.while_waiting([&state] {
+      static int turns = 0;
+      if (++turns == 100) state.say("has waited");
+    });
   } else if (action == "exit_in_order") {
     std::exit(value.empty() ? 0 : std::stoi(value));
   } else if (action == "block_sigterm") {

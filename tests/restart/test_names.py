@@ -62,7 +62,8 @@ class Ensembles(ScriptTest):
             with self.subTest(place):
                 script = ([*lines[:place], kill, *lines[place:]] if place < len(lines) else
                           [f"export FAULT='{KILL}'", *lines])
-                start = f"mkdir -p {place}; cd {place}; ln -s ../model . 2> /dev/null"
+                start = f"PATH={BIN}:$PATH; mkdir -p {place}; cd {place}; "
+                start += "ln -s ../model . 2> /dev/null"
                 text = self.run_script("\n".join([start, *script]))
                 self.assertIn("restart 1 of 1", text)
                 self.assertEqual(len(list(self.folder.glob(f"{place}/result.*"))), 6)

@@ -11,7 +11,7 @@ from machines import MachinesTest, main_in_a_sandbox
 SAVER = BIN / "saving_rank"
 
 
-class Moves(MachinesTest):
+class MoveTest(MachinesTest):
     NODES, SPARES = 3, 1
 
     def slow_down_until(self, is_done):
@@ -27,6 +27,8 @@ class Moves(MachinesTest):
         except ProcessLookupError:
             self.signal_all(1, signal.SIGCONT)
 
+
+class Moves(MoveTest):
     def test_are_not_made_if_the_script_has_an_earlier_job_with_checkpoints(self):
         script = (f"LANDFALL_JOB=spinup {SAVER} restore save=0 && "
                   f"LANDFALL_JOB=main exec {SAVER} restore save_until=go")
@@ -53,6 +55,20 @@ class Moves(MachinesTest):
                       "slow machine; launcher 3 replaces launcher 1 as node 1", self.text)
         self.assertEqual(self.text.count(f"restored {step} whole"), self.NODES, self.text)
         self.assertNotRegex(self.text, r"rank \d: (?!saved|restored)")
+
+
+class FailedMoves(MoveTest):
+    def test_are_undone_though_the_ranks_leave_in_good_order(self):
+        script = ("echo >> starts$LANDFALL_RANK; [ $(wc -l < starts$LANDFALL_RANK) = 2 ] && "
+                  f"exec {SAVER} leave exit=1; exec {SAVER} restore save_until=go")
+        for machine in range(self.NODES + self.SPARES):
+            self.boot(machine, "--max-restarts 1", "sh", "-c", script)
+        self.await_text("saved 1\n", self.NODES)
+        self.slow_down_until(lambda: "trying again" in self.text)
+        (self.folder / "go").touch()
+        self.assertEqual({each.finish() for each in self.started}, {0}, self.text)
+        self.assertIn("launcher 1 replaces launcher 3 as node 1", self.text)
+        self.assertEqual(self.text.count(" whole"), self.NODES, self.text)
 
 
 class Stalls(LaunchTest):

@@ -16,6 +16,7 @@ class Discreet final : public Bootstrap {
   std::vector<std::string> allgather(std::string_view mine) override {
     return launcher_->allgather(mine);
   }
+  void report(const Error& /*error*/) noexcept override {}
 
  private:
   std::unique_ptr<Bootstrap> launcher_ = detect_bootstrap();

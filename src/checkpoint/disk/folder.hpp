@@ -31,7 +31,9 @@ inline constexpr const char* kLeaseFile = "lease";
 inline constexpr const char* kReleasedFile = "released";
 inline constexpr const char* kFinishedFile = "finished";
 inline constexpr std::string_view kTakenPrefix = "taken-by-";
-/// Beside kFinishedFile, it says that a rank then exited with an error.
+/// With its Job's id, it ends the taken mark of a run that has finished without room for a claim.
+inline constexpr std::string_view kFinishedInfix = "-finished-";
+/// Beside kFinishedFile, it says that the run then failed.
 inline constexpr const char* kFailedFile = "failed";
 /// Begins the name of what is being written or removed.
 inline constexpr std::string_view kScratchPrefix = "tmp-";
@@ -75,6 +77,7 @@ class Folder {
   /// The name that begins with kTakenPrefix, if the claim has one.
   std::optional<std::string> taken_mark(std::uint64_t number) const;
   bool is_finished() const;
+  bool has_unfinished_run() const { return !is_finished() && has_sealed(); }
   /// Whether it has or had a record, which it gets only once all its parts are synced.
   bool is_sealed(const Key& key) const;
   /// Also if all of them have since been lost.

@@ -80,7 +80,9 @@ bool Tenancy::displace() {
   give_way_to_news();
   const Path last = folder_.path_of_claim(*follows_);
   for (const std::string& name : folder_.storage().list(last)) {
-    if (name != kLeaseFile && name != kReleasedFile && !name.starts_with(kTakenPrefix)) continue;
+    if (name != kLeaseFile && name != kReleasedFile && name != kFinishedFile &&
+        !name.starts_with(kTakenPrefix))
+      continue;
     if (name == own_mark()) continue;
     try {
       folder_.storage().rename(last / name, last / own_mark());
@@ -188,7 +190,7 @@ void Tenancy::check_neighbours() const {
                               above.root().string()));
   }
   for (const Folder& other : Folder::all_in(folder_.storage(), folder_.root())) {
-    if (other.path() == folder_.path() || other.is_finished() || !other.has_sealed()) continue;
+    if (other.path() == folder_.path() || !other.has_unfinished_run()) continue;
     throw Refusal(fmt::format(
         "{} belongs to another job: {} has not finished, and this is {}. Give each job its own "
         "folder",
@@ -198,7 +200,7 @@ void Tenancy::check_neighbours() const {
 
 void Tenancy::check_owner(Right right, bool is_same_run) {
   const std::string remedy = fmt::format(
-      "To begin afresh, remove it or choose another. To go on from it, see `landfall checkpoints "
+      "To begin afresh, choose another folder. To go on from it, see `landfall checkpoints "
       "--resume-as`");
   const Identity owner = find_owner(folder_).value_or(claim_.owner);
   if (right == Right::resume && (is_same_run || view_ != 0) && claim_.owner.name.empty()) {
@@ -212,8 +214,13 @@ void Tenancy::check_owner(Right right, bool is_same_run) {
     throw Refusal(fmt::format("{} belongs to another job, which {:.160}. {}",
                               folder_.path().string(), difference, remedy));
   }
-  if (right == Right::none && folder_.is_finished())
-    throw Refusal(fmt::format("{} holds a finished run. {}", folder_.path().string(), remedy));
+  if (right == Right::none && !may_rerun_ && folder_.is_finished()) {
+    // It may have been killed after leaving, with nobody left to say so.
+    throw Refusal(fmt::format(
+        "{} holds a finished run. If its results are missing, go on from its last checkpoint with "
+        "LANDFALL_RERUN=on. For a new run, choose another folder",
+        folder_.path().string()));
+  }
 }
 
 bool Tenancy::publish(std::uint64_t number) {
@@ -273,14 +280,32 @@ void Tenancy::check() const {
 
 void Tenancy::release(bool is_finished) const {
   check();
-  const Path claim = folder_.path_of_claim(number_);
-  folder_.storage().rename(lease(), claim / (is_finished ? kFinishedFile : kReleasedFile));
+  const Path claim = folder_.path_of_claim(is_held() ? number_ : follows_.value_or(0));
+  if (is_held()) {
+    folder_.storage().rename(lease(), claim / (is_finished ? kFinishedFile : kReleasedFile));
+  } else if (is_finished && folder_.has_sealed()) {
+    folder_.storage().rename(claim / own_mark(), claim / (own_mark() + finished_suffix()));
+  } else {
+    return;
+  }
   for (const Path& each : {claim, folder_.path()}) folder_.storage().sync_folder(each);
 }
 
-void Tenancy::mark_failed() const {
-  const Path claim = folder_.path_of_claim(number_);
-  folder_.storage().create(claim / kFailedFile);
+std::string Tenancy::finished_suffix() const {
+  return fmt::format("{}{:016x}", kFinishedInfix, claim_.id);
+}
+
+void Tenancy::mark_failed() {
+  const std::uint64_t number = find() ? number_ : newest_number();
+  const Path claim = folder_.path_of_claim(number);
+  const std::string mark = folder_.taken_mark(number).value_or("");
+  if (mark.ends_with(finished_suffix())) {
+    folder_.storage().rename(claim / mark, claim / mark.substr(0, mark.find(kFinishedInfix)));
+  } else if (is_held()) {
+    folder_.storage().create(claim / kFailedFile);
+  } else {
+    return;
+  }
   folder_.storage().sync_folder(claim);
 }
 

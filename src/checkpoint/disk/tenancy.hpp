@@ -47,9 +47,13 @@ class Tenancy {
   bool is_held() const { return number_ != 0; }
   /// Throws Superseded if another job has taken the folder since.
   void check() const;
+  /// Whether it has a claim, or at least has shut out the last job.
+  bool can_mark_finished() const { return is_held() || has_displaced_; }
   void release(bool is_finished) const;
-  /// On any node. Overrules release(true), whether that comes before or after.
-  void mark_failed() const;
+  /// Needs only the claim's id. Overrules release(true), whether that comes before or after.
+  void mark_failed();
+  /// Before take(). The user knows that the run is not done, whatever its folder says.
+  void allow_rerun(bool allows) { may_rerun_ = allows; }
 
   const Folder& folder() const { return folder_; }
   const Claim& claim() const { return claim_; }
@@ -65,6 +69,7 @@ class Tenancy {
   std::set<std::uint64_t> past_runs() const;
   /// What displace() renames to.
   std::string own_mark() const;
+  std::string finished_suffix() const;
   Key find_newest_sealed() const;
   std::uint64_t view_of(std::uint64_t newest) const;
   bool is_superseded(std::uint64_t newest, Right right) const;
@@ -82,6 +87,7 @@ class Tenancy {
   std::uint64_t number_ = 0;
   std::uint64_t next_ = 1;  ///< The number that the claim is to get.
   bool has_displaced_ = false;
+  bool may_rerun_ = false;
   std::optional<std::uint64_t> follows_;  ///< The newest claim when the folder was examined.
 };
 

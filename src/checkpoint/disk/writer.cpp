@@ -14,11 +14,11 @@
 #include "base/format.hpp"
 #include "base/log.hpp"
 #include "base/version.hpp"
+#include "base/waiting.hpp"
 #include "checkpoint/disk/desk.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "settings/settings.hpp"
-#include "base/waiting.hpp"
 
 namespace landfall::disk {
 namespace {
@@ -202,6 +202,7 @@ class Writer {
       claim.attempt = number_at(request, 10);
       tenancy_ = Tenancy(folder_, claim, number_at(request, 12));
     }
+    tenancy_.allow_rerun(settings_.reruns);
     drain_.open(number_at(request, 2) != 0 ? Tenancy::Right::resume : Tenancy::Right::none,
                 {time_to_notice(), settings_.grace});
     return fields_of(tenancy_.is_held(), tenancy_.view());

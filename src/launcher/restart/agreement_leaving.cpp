@@ -159,7 +159,7 @@ void AttemptAgreement::wait_to_leave() {
   if (all_leave && self_.role == Role::coordinator && time_since(handed_at_) < rules_.patience &&
       std::ranges::any_of(roster_.present(), is_a_leaving_follower))
     return;
-  const bool job_ends = !may_restart() || all_leave;
+  const bool job_ends = !may_run_again() || all_leave;
   const bool is_overdue = time_since(heir_seen_at_) >= rules_.silence + kCallingAgain;
   const bool is_needless = (self_.history.ballot == 0 && self_.inherited_histories.empty()) ||
                            (!heir() && runs_without_this_one());
@@ -168,7 +168,7 @@ void AttemptAgreement::wait_to_leave() {
   if (!will.is_settled && (job_ends || is_needless || is_hopeless)) {
     will.heir = {};
     will.is_settled = has_news_ = true;
-    if (!is_needless && may_restart() && will.is_stranded) give_up_checkpoint();
+    if (!is_needless && may_run_again() && will.is_stranded) give_up_checkpoint();
   }
   if (is_overdue && heir()) note_answer(HeirAnswer::refuses);
   // Followers get their heirs from a coordinator, and their signals may come after its own.

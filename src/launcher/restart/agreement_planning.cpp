@@ -104,12 +104,17 @@ void AttemptAgreement::wait_as_idle() {
 
 /// Where datagrams are lost one way, the ranks here may have joined a Job that the others never
 /// did. And only node 0 knows whether any rank was started.
-bool AttemptAgreement::may_yet_be_excused() {
-  History& own = self_.history;
+bool AttemptAgreement::may_have_an_excuse() const {
+  const History& own = self_.history;
   const bool is_trial = plan_.is_trial && plan_.tag == own.tag;
   const bool may_be_unformed =
       (own.saw_silence || !have_ranks_started_) && own.stored.id.ballot != own.ballot;
-  if (!(may_be_unformed || is_trial) || self_.interrupted || job_has_failed_) return false;
+  return may_be_unformed || is_trial;
+}
+
+bool AttemptAgreement::may_yet_be_excused() {
+  History& own = self_.history;
+  if (!may_have_an_excuse() || self_.interrupted || job_has_failed_) return false;
   // A guide that was in the attempt fails the job, unless it hears of an excuse.
   bool others_may_know = std::ranges::any_of(
       roster_.guides(), [&](const Status* each) { return each->history.tag == own.tag; });

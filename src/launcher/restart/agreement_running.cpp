@@ -26,6 +26,16 @@ void AttemptAgreement::note_fate(const Status& status) {
   }
 }
 
+/// To the ranks, a shutdown looks like a fault of its machine.
+void AttemptAgreement::pardon_leavers() {
+  int& blamed = self_.history.blamed_launcher;
+  if (blamed < 0) return;
+  const auto member = std::ranges::find(last_members_, blamed, &Member::launcher);
+  if (member == last_members_.end() || !roster_[member->id()].status.is_leaving) return;
+  blamed = -1;
+  has_news_ = true;
+}
+
 void AttemptAgreement::note_failure(const std::string& cause) {
   if (self_.phase != LauncherPhase::running) return;
   self_.cause = cause;
@@ -42,6 +52,7 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
   if (reaping.blamed_place >= 0 && !reaping.have_stopped_to_move && !self_.is_stalled) {
     history.blamed_launcher = plan_.members.at(reaping.blamed_place).launcher;
   }
+  pardon_leavers();
   if (reaping.short_place >= 0)
     history.short_launcher = plan_.members.at(reaping.short_place).launcher;
   history.saw_silence = reaping.saw_silence;

@@ -41,6 +41,12 @@ bool AttemptAgreement::may_restart() const {
   return self_.history.restarts < rules_.max_restarts && !self_.interrupted && !job_has_failed_;
 }
 
+bool AttemptAgreement::may_run_again() const {
+  if (self_.interrupted || job_has_failed_) return false;
+  const bool has_formed = self_.phase != LauncherPhase::idle && progress_ != RankProgress::forming;
+  return may_restart() || self_.history.is_excused || (!has_formed && may_have_an_excuse());
+}
+
 bool AttemptAgreement::is_over() const {
   // Otherwise this machine's next launcher would meet one that is still leaving, and join its run.
   if (leaves_with_all_ && awake_ - phase_since_ < rules_.patience) {
@@ -80,6 +86,7 @@ void AttemptAgreement::receive(Status status) {
   if (is_final(self_.phase)) return;
   remember_run(news);
   note_fate(news);
+  pardon_leavers();
   if (news.run == self_.run) {
     if (news.run != 0) join_run(news.run, news.roll);
     self_.input = std::max(self_.input, news.input);

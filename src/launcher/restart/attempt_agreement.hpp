@@ -40,7 +40,7 @@ struct Reaping {
   std::string cause{};  ///< What has become known about a failure by now.
   int blamed_place = -1;
   int short_place = -1;          ///< Its lack of memory made the ranks here give up.
-  bool ranks_have_left = false;  ///< All of them left the job in good order.
+  bool ranks_have_left = false;  ///< In good order, and their run was not cut short.
   bool have_started = true;
   bool have_joined = true;   ///< Any of them has joined a Job.
   bool saw_silence = false;  ///< Their error was that some node went unheard.
@@ -131,8 +131,10 @@ class AttemptAgreement {
   const Status& status() const { return self_; }
   /// The plan that this launcher accepted last.
   const AttemptPlan& plan() const { return plan_; }
-  /// Whether a failure of the current attempt can lead to another.
+  /// Whether any failure of the current attempt can lead to another.
   bool may_restart() const;
+  /// The same, or else whether this attempt may turn out to have used no restart.
+  bool may_run_again() const;
   /// Whether the launcher may exit. It stays until the others know how the job has ended.
   bool is_over() const;
   /// Once it is over: whether the others may go on, and so need its vote from a successor.
@@ -186,6 +188,7 @@ class AttemptAgreement {
   void vote_in(std::uint64_t run);
   void remember_run(const Status& peer);
   void note_fate(const Status& status);
+  void pardon_leavers();
   void note_quitter(const Status& peer);
   void heed_ending(const Status& peer, bool knew_it);
   void enter(LauncherPhase phase);
@@ -200,6 +203,7 @@ class AttemptAgreement {
   bool may_yet_follow_quitter() const;
   void wait_as_idle();
   void excuse_attempt();
+  bool may_have_an_excuse() const;
   bool may_yet_be_excused();
   bool is_heard_by_others(const Member& member) const;
   const Badge* overtaker() const;

@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "base/log.hpp"
+#include "checkpoint/disk/writer_link.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
 #include "launcher/restart/data_probe.hpp"
@@ -127,6 +128,8 @@ class Restarter {
       record_->remove();
     record_.reset();  // Before the port is free for that one.
     if (mesh_) mesh_->finish();
+    if (phase() != LauncherPhase::succeeded)
+      disk::revoke(doubtful_marks_, disk::patience_of(settings_));
     return conclude();
   }
 
@@ -271,7 +274,7 @@ class Restarter {
     if (signal.number == SIGCHLD || signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
     interrupt_ = signal.number;
     // Whoever cancels a job with SIGTERM sends it to every launcher.
-    if (signal.number != SIGINT && mesh_ && agreement_.may_restart()) {
+    if (signal.number != SIGINT && mesh_ && agreement_.may_run_again()) {
       agreement_.note_shutdown();
     } else {
       agreement_.note_interrupt("interrupted by " + signal_name(signal.number));
@@ -348,6 +351,7 @@ class Restarter {
     Bulletins& bulletins = attempt_->supervisor.bulletins();
     const Status& status = agreement_.status();
     agreement_.note_pace(bulletins.steps(), bulletins.steps_per_second());
+    if (attempt_->supervisor.outcome().is_a_rank_leaving()) agreement_.note_suspension();
     if (rules_.step_timeout != 0s && now >= attempt_->next_look) {
       attempt_->next_look = now + rules_.step_timeout / 4;
       // Ctrl-Z stops the launcher and its ranks, but not this process.
@@ -385,6 +389,10 @@ class Restarter {
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
+    // A restart that goes back to the disk must not find the run finished.
+    doubtful_marks_ = outcome.doubtful_marks();
+    if (outcome.failed()) disk::begin_revoking(doubtful_marks_);
+    const RunEnd end = outcome.end(ranks, would_undo_move());
     const std::string cause = explain(outcome);
     const Ledger& ledger = checkpoints_.ledger();
     agreement_.note_reaped({.stored = ledger.stored(),
@@ -392,7 +400,7 @@ class Restarter {
                             .cause = cause,
                             .blamed_place = mesh_ ? outcome.blamed_node() : -1,
                             .short_place = mesh_ ? outcome.short_node() : -1,
-                            .ranks_have_left = outcome.all_ranks_have_left(ranks),
+                            .ranks_have_left = end != RunEnd::cut_short,
                             .have_started = supervisor.has_started_ranks(),
                             .have_joined = outcome.has_joined_a_job(),
                             .saw_silence = mesh_ && outcome.has_unheard_node(),
@@ -404,7 +412,8 @@ class Restarter {
   /// A program that gives up on a refusal would be refused again, on a spare too.
   std::string explain(const Outcome& outcome) {
     const std::string& refusal = checkpoints_.refusal();
-    if (refusal.empty() || !outcome.was_given_up() || interrupt_ != 0 || would_undo_move())
+    if (refusal.empty() || !outcome.was_given_up() || interrupt_ != 0 ||
+        outcome.was_a_job_cut_short() || would_undo_move())
       return outcome.cause();
     std::string cause =
         fmt::format("{} after a mismatch that no restart can cure: {}", outcome.cause(), refusal);
@@ -457,6 +466,7 @@ class Restarter {
   std::vector<std::pair<LauncherId, Fields>> early_;
   StatusReader reader_{rules_.places, launchers()};
   std::shared_ptr<const Roll> announced_roll_;
+  disk::FinishedMarks doubtful_marks_;  ///< Of the last attempt here.
   Time next_advice_;
   bool wait_is_endless_ = false;
   int interrupt_ = 0;

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "bootstrap/fields.hpp"
+
+// What `landfall run` and its ranks tell each other about the end of a run.
+
+namespace landfall {
+
+/// Fields: kind, rank, a RunEnd, 1 under LANDFALL_RERUN or else 0. All ranks of a Job have called
+/// leave, and agree on that end.
+inline constexpr const char* kJobEndsRequest = "job ends";
+/// Fields: kind, rank, and the root, name and id of a FinishedMark.
+inline constexpr const char* kMarksRequest = "marks";
+/// Fields: kind, rank. Another Job uses the disk, so the marks so far stay whatever happens.
+inline constexpr const char* kKeepsMarksRequest = "keeps marks";
+/// Fields: kind, rank. The process that made the mark exits with 0.
+inline constexpr const char* kExitsWellRequest = "exits well";
+/// Fields: kind, rank. A socket is attached, for 1 if the rank's last program has finished, or 0.
+inline constexpr const char* kHasFinishedRequest = "has finished";
+/// Fields: kind, rank, the error that has ended a Job with a Bootstrap of the program's own.
+inline constexpr const char* kOwnReportRequest = "own report";
+
+/// Puts the kind and this rank before the arguments.
+std::string pack_request(const char* kind, Fields arguments);
+/// Does nothing unless this process is a rank of `landfall run`.
+void tell_launcher(const char* kind, Fields arguments = {});
+
+/// Whether `landfall run` has given this machine's ranks a signal to end.
+bool launcher_has_told_to_end();
+
+/// For a rank's script. Throws Error unless `landfall run` has started it, and answers.
+bool has_last_program_finished();
+
+}  // namespace landfall

@@ -1,0 +1,24 @@
+#include "cli/finished.hpp"
+
+#include "base/log.hpp"
+#include "bootstrap/launcher_ending.hpp"
+#include "checkpoint/disk/folder.hpp"
+#include "checkpoint/disk/posix_storage.hpp"
+#include "landfall/error.hpp"
+
+namespace landfall {
+
+int run_finished(const std::optional<std::string>& dir) {
+  if (!dir) return has_last_program_finished() ? 0 : 1;
+  if (dir->empty()) throw Error(Code::invalid_argument, "the folder's name is empty");
+  disk::PosixStorage storage;
+  int status = 0;
+  for (const disk::Folder& job : disk::Folder::all_in(storage, std::filesystem::absolute(*dir))) {
+    if (!job.has_unfinished_run()) continue;
+    log_line("{} has not finished", disk::name_job(job.job_name()));
+    status = 1;
+  }
+  return status;
+}
+
+}  // namespace landfall
