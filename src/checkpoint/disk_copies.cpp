@@ -250,7 +250,11 @@ std::optional<std::uint64_t> DiskCopies::step_on_disk() {
 }
 
 bool DiskCopies::wait(const Offer& last) {
-  if (confirmed_ == 0) return step_on_disk() == last.step;  // It came from there.
+  if (confirmed_ == 0) {
+    // It came from there. Any answer shows that the writer has synced it.
+    if (job_.rank() == 0) line_->ask(disk::kIsOnDisk, fields_of(0), disk::patience_of(settings_));
+    return step_on_disk() == last.step;
+  }
   target_ = confirmed_;
   for (std::uint64_t tries = 0; tries <= WriterLine::kMostLosses; ++tries) {
     const std::uint64_t losses = line_->losses();

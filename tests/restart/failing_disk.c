@@ -4,10 +4,10 @@
    a write beyond that makes the folder "overflowed". With "unreadable", reads of pieces fail, and
    with "unreadable_once", one does. With "stale", the first checkpoint cannot be removed, and with
    "stuck" not renamed. With "stale_on_N", node N's syncs fail, and with "unsyncable_records" those
-   of a folder that has a record. With "cached", no listing shows a record or node 1's part.
-   With "read_only_on_N", node N can make no file. With "fatal_read", the writer is killed as it
-   reads a large piece. With "unstartable" it exits at once. With "second_fails_on_N", node N cannot
-   write the second checkpoint. */
+   of a folder that has a record. With "stalled_records" those wait. With "cached", no listing shows
+   a record or node 1's part. With "read_only_on_N", node N can make no file. With "fatal_read", the
+   writer is killed as it reads a large piece. With "unstartable" it exits at once. With
+   "second_fails_on_N", node N cannot write the second checkpoint. */
 
 #include <dirent.h>
 #include <errno.h>
@@ -116,6 +116,7 @@ int remove(const char* path) {
 
 int fsync(int fd) {
   if (is_on_this_node("stale")) return fail_with(ESTALE);
+  while (is("stalled_records") && faccessat(fd, "record", F_OK, 0) == 0) usleep(10000);
   if (is("unsyncable_records") && faccessat(fd, "record", F_OK, 0) == 0) return fail_with(EIO);
   return fails("unsyncable", EIO) ? -1 : (int)syscall(SYS_fsync, fd);
 }

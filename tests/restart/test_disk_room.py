@@ -58,6 +58,12 @@ class Removals(FailingDiskTest):
 
 class Errors(FailingDiskTest):
     limit = Room.limit
+    leave_three = Room.leave_three
+
+    def test_a_job_that_restores_nothing_from_a_full_disk_removes_a_third_checkpoint(self):
+        self.leave_three()
+        self.run_saver("--nodes 2", "resize=1 " + saves(4), env=self.limit(0))
+        self.assertEqual(self.listing(), [(4, "whole"), (3, "whole")])
 
     def test_a_stale_handle_is_named_on_any_node(self):
         for node in range(2):

@@ -196,6 +196,14 @@ Orders Desk::orders() {
   return orders_;
 }
 
+void Desk::await_sent_orders() {
+  const auto is_unread = [](const Line& line) {
+    return !line.has_ended && wait_readable(line.socket, clock_now());
+  };
+  std::unique_lock lock(mutex_);
+  while (std::ranges::any_of(lines_, is_unread)) changed_.wait_for(lock, kLookPeriod);
+}
+
 void Desk::show(const Drain::Status& status) {
   const std::scoped_lock lock(mutex_);
   status_ = status;

@@ -56,6 +56,7 @@ class Desk final : public Drain::Host {
   [[noreturn]] void exit(int status);
 
   Orders orders() override;
+  void await_sent_orders() override;
   void show(const Drain::Status& status) override;
   void say(const std::string& line) override;
 

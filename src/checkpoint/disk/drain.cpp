@@ -87,6 +87,7 @@ void Drain::take() {
     tenancy_.take(opening_->first, opening_->second);
   } catch (const DiskError& error) {
     if (!may_pass(error) || !tenancy_.displace() || !error.is_lack_of_room()) throw;
+    if (host_.orders().confirmed != 0) count_newest();  // No restore will name one any more.
     // What a killed job has left may be all that fills the disk.
     tell_of(scribe_.remove_before(last_but_one_, tenancy_.first_key(),
                                   last_ == Key{} ? std::set<Key>() : damaged_));
@@ -100,6 +101,10 @@ void Drain::take() {
                     "shared with this machine",
                     tenancy_.folder().root().string()));
   }
+  count_newest();
+}
+
+void Drain::count_newest() {
   if (last_ != Key{} || restored_) return;
   // A writer that replaces a killed one finds checkpoints under its own claim.
   if (const auto newest = find_sound(tenancy_.key_of(UINT64_MAX)))
@@ -232,18 +237,23 @@ void Drain::write(const Orders& orders, std::uint64_t sequence, int part) {
   if (const auto found = orders.held.find(sequence); found != orders.held.end()) {
     const Snapshot& snapshot = *found->second;
     bool is_dropped = false;
-    guarded(
-        fmt::format("the checkpoint of step {} does not reach the disk", snapshot.step),
-        [&] {
-          with_room(sequence, part, [&] {
-            is_dropped =
-                !scribe_.write_part(snapshot, part, [&] { return host_.orders().wants(sequence); });
-          });
-          if (!is_dropped) awaited_[sequence] = snapshot.step;
-          excused_ = 0;
-          has_waited_in_vain_ &= orders.is_closing;
-        },
-        sequence);
+    const auto is_wanted = [&] { return host_.orders().wants(sequence); };
+    const auto work = [&] {
+      try {
+        with_room(sequence, part,
+                  [&] { is_dropped = !scribe_.write_part(snapshot, part, is_wanted); });
+      } catch (const DiskError& error) {
+        // The ranks reuse its memory as soon as they have sent newer orders.
+        host_.await_sent_orders();
+        if (error.number != ENOMEM || is_wanted()) throw;
+        is_dropped = true;
+      }
+      if (!is_dropped) awaited_[sequence] = snapshot.step;
+      excused_ = 0;
+      has_waited_in_vain_ &= orders.is_closing;
+    };
+    guarded(fmt::format("the checkpoint of step {} does not reach the disk", snapshot.step), work,
+            sequence);
     if (is_dropped) return;
     tried_ = std::max(tried_, sequence);
     look();

@@ -49,6 +49,8 @@ class Drain {
    public:
     virtual ~Host() = default;
     virtual Orders orders() = 0;
+    /// orders() may lag behind what the ranks have sent.
+    virtual void await_sent_orders() {}
     virtual void show(const Status& status) = 0;
     virtual void say(const std::string& line) = 0;
   };
@@ -104,6 +106,8 @@ class Drain {
   void seal(std::uint64_t sequence, std::optional<std::uint64_t> step);
   void count(const Key& key, std::uint64_t step);
   void count_restored();
+  /// Unless one counts already.
+  void count_newest();
   /// Counts those that became whole unseen, or whose last sync failed. They would keep their room.
   void recount();
   /// Removes what is no longer needed. No unsealed one before `sequence` can still become whole.

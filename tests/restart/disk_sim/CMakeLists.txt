@@ -11,10 +11,12 @@ add_test(NAME restart.disk.tight_simulator
 set_tests_properties(restart.disk.simulator restart.disk.tight_simulator
                      PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
 
-add_executable(many_writers_test many_writers_test.cpp medium.cpp)
-target_link_libraries(many_writers_test PRIVATE landfall_disk GTest::gtest_main)
-add_test(NAME restart.disk.many_writers COMMAND many_writers_test)
-set_tests_properties(restart.disk.many_writers PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+foreach(name drain many_writers)
+  add_executable(${name}_test ${name}_test.cpp medium.cpp)
+  target_link_libraries(${name}_test PRIVATE landfall_disk GTest::gtest_main)
+  add_test(NAME restart.disk.${name} COMMAND ${name}_test)
+  set_tests_properties(restart.disk.${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+endforeach()
 
 # As in ../sim. The product passes the same seeds.
 file(CONFIGURE OUTPUT bugs.hpp CONTENT "")
