@@ -1,13 +1,19 @@
 /* Preloaded into a job, it makes the disk of landfall-writer fail while one of these files exists
-   in the working folder: "full", "unsyncable" and "stalled". With "lockless", locks do nothing.
-   With "unremovable", removals wait. With "small", the files in $DISK hold at most $DISK_BYTES, and
-   a write beyond that makes the folder "overflowed". With "unreadable", reads of pieces fail, and
-   with "unreadable_once", one does. With "stale", the first checkpoint cannot be removed, and with
-   "stuck" not renamed. With "stale_on_N", node N's syncs fail, and with "unsyncable_records" those
-   of a folder that has a record. With "stalled_records" those wait. With "cached", no listing shows
-   a record or node 1's part. With "read_only_on_N", node N can make no file. With "fatal_read", the
-   writer is killed as it reads a large piece. With "unstartable" it exits at once. With
-   "second_fails_on_N", node N cannot write the second checkpoint. */
+   in the working folder. N is a node.
+
+   full, unsyncable, stalled  Writes fail, syncs fail, or both wait.
+   small                      $DISK holds $DISK_BYTES. More makes the folder "overflowed".
+   lockless                   Locks do nothing.
+   unremovable, unrenamable   Removals wait, or renames fail.
+   stale, stuck               The first checkpoint cannot be removed, or not renamed.
+   unreadable[_once]          Reads of pieces fail.
+   unsyncable_records         Syncs of a folder that has a record fail.
+   slow_records               They take 4 s.
+   cached                     No listing shows a record or node 1's part.
+   stale_on_N                 Syncs fail with ESTALE.
+   read_only_on_N             No file can be made.
+   second_fails_on_N          No file of the second checkpoint can be made.
+   fatal_read, unstartable    The writer is killed as it reads a large piece, or exits at once. */
 
 #include <dirent.h>
 #include <errno.h>
@@ -116,7 +122,7 @@ int remove(const char* path) {
 
 int fsync(int fd) {
   if (is_on_this_node("stale")) return fail_with(ESTALE);
-  while (is("stalled_records") && faccessat(fd, "record", F_OK, 0) == 0) usleep(10000);
+  if (is("slow_records") && faccessat(fd, "record", F_OK, 0) == 0) sleep(4);
   if (is("unsyncable_records") && faccessat(fd, "record", F_OK, 0) == 0) return fail_with(EIO);
   return fails("unsyncable", EIO) ? -1 : (int)syscall(SYS_fsync, fd);
 }

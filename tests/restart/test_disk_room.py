@@ -55,6 +55,14 @@ class Removals(FailingDiskTest):
         self.run_saver("--nodes 2", "save=3 unfinished")
         self.assertEqual(self.listing(1), [(3, "whole"), (2, "damaged"), (1, "whole")])
 
+    def test_the_restored_twin_of_a_damaged_checkpoint_stays(self):
+        self.touch("stuck")
+        self.run_saver("--nodes 2", saves(1, 1) + "unfinished")
+        self.mend("stuck")
+        (self.newest() / "part-0").unlink()
+        self.run_saver("--nodes 2", "restore save=2 unfinished")
+        self.assertEqual(self.listing(1), [(2, "whole"), (1, "damaged"), (1, "whole")])
+
 
 class Errors(FailingDiskTest):
     limit = Room.limit

@@ -55,8 +55,10 @@ bool Drain::guarded(const std::string& failure, const std::function<void()>& wor
 }
 
 bool Drain::may_be_removed(std::uint64_t sequence) {
-  const auto held = host_.orders().held;
-  if (node_ == 0 || held.upper_bound(sequence) == held.end()) return false;
+  const Orders orders = host_.orders();
+  if (node_ == 0 || orders.held.upper_bound(sequence) == orders.held.end()) return false;
+  if (!orders.wants(sequence)) return true;
+  // Node 0 may have learnt sooner that the job has ended.
   if (excused_ == 0) excused_ = sequence;
   return excused_ == sequence;  // Two in a row are a fault of the disk.
 }
@@ -107,8 +109,8 @@ void Drain::take() {
 void Drain::count_newest() {
   if (last_ != Key{} || restored_) return;
   // A writer that replaces a killed one finds checkpoints under its own claim.
-  if (const auto newest = find_sound(tenancy_.key_of(UINT64_MAX)))
-    note_restored(newest->first, newest->second.step);
+  const Key limit = tenancy_.is_held() ? tenancy_.key_of(UINT64_MAX) : tenancy_.first_key();
+  if (const auto newest = find_sound(limit)) note_restored(newest->first, newest->second.step);
 }
 
 std::optional<std::pair<Key, Record>> Drain::find_sound(const Key& limit) {
@@ -137,6 +139,7 @@ void Drain::note_damaged(const Key& key) {
 
 void Drain::note_restored(const Key& key, std::uint64_t step) {
   last_ = last_but_one_ = {};
+  doubles_.clear();
   status_.step_on_disk.reset();
   restored_ = {key, step};
   count_restored();
@@ -347,6 +350,7 @@ void Drain::tidy(std::uint64_t sequence) {
   try {
     std::set<Key> unwanted = std::exchange(doubles_, {});
     if (needs_room()) unwanted.insert(damaged_.begin(), damaged_.end());
+    for (const Key& kept : {last_, last_but_one_}) unwanted.erase(kept);
     tell_of(scribe_.remove_before(last_but_one_, tenancy_.key_of(oldest_wanted_), unwanted));
   } catch (const DiskError& error) {
     tell_of({{tenancy_.folder().path(), error}});
