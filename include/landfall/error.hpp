@@ -57,7 +57,7 @@ class LANDFALL_API Error : public std::runtime_error {
 
   Code code() const noexcept { return code_; }
   /// The failed step, counted from 1 by its team or plan. 0 outside a collective. An allreduce
-  /// of more than 1 KiB may take two steps, and allocate three or more.
+  /// may take several steps, and allocate three or more.
   std::uint64_t step() const noexcept { return step_; }
   /// The world rank at fault, or -1.
   int rank() const noexcept { return rank_; }

@@ -100,7 +100,7 @@ class LANDFALL_API Team {
   }
 
   /// Combines `count` values in place, element by element. Every rank gets the same bits, and so
-  /// does every run with the same placement of ranks and radix. A NaN anywhere gives NaN. Integer
+  /// does every team with the same values, on any nodes. A NaN anywhere gives NaN. Integer
   /// sums wrap.
   void allreduce(void* values, std::size_t count, Scalar type, Reduction reduction) const;
   /// The same, for the array that `layout`'s extents and strides make of `buffer`.

@@ -2,6 +2,7 @@
 #include "base/long_work.hpp"
 #include "base/reduce.hpp"
 #include "base/sliced_reduction.hpp"
+#include "base/wide_sum.hpp"
 #include "collective/array.hpp"
 
 namespace landfall {
@@ -118,6 +119,30 @@ class Values {
   bool is_exposed_ = false;
 };
 
+static_assert(kMaxRanks <= kMostTermsOfAWideSum);
+
+/// Votes add by node, and a floating-point sum would then depend on where the members run.
+bool needs_wide_sums(const Arguments& arguments) {
+  return arguments.reduction == Reduction::sum &&
+         (arguments.scalar == Scalar::f32 || arguments.scalar == Scalar::f64);
+}
+
+bool fits_in_votes(const Values& values, const Arguments& arguments) {
+  const std::size_t each = needs_wide_sums(arguments) ? kWideSumBytes : values.element_bytes();
+  return values.size() / values.element_bytes() <= kMaxVoteValues / each;
+}
+
+/// As CompoundCall::vote.
+bool vote_on(CompoundCall& call, const Arguments& arguments, std::span<std::byte> values,
+             bool raise = false) {
+  if (!needs_wide_sums(arguments)) return call.vote(values, raise);
+  std::array<std::byte, kMaxVoteValues> room;
+  const std::span sums = widen(values, arguments.scalar, room);
+  const bool is_raised = call.vote(sums, raise);
+  narrow(sums, arguments.scalar, values.data());
+  return is_raised;
+}
+
 /// One step, whose votes carry the values. Exposed ones take a second, so that nobody returns
 /// before all results are in place, and two more if a put changed them after they were copied.
 void reduce_in_votes(Team::State& team, const Values& values, const Arguments& arguments) {
@@ -126,12 +151,12 @@ void reduce_in_votes(Team::State& team, const Values& values, const Arguments& a
   const Bytes early = values.read(room[0]);
   const std::span result = std::span(room[1]).first(early.size());
   std::ranges::copy(early, result.begin());
-  if (!call.vote(result, values.is_exposed())) return values.write(result);
+  if (!vote_on(call, arguments, result, values.is_exposed())) return values.write(result);
   // Every member has flushed by now.
   const std::span settled = values.read(room[2]);
   values.write(result);
   if (!call.vote({}, !std::ranges::equal(early, settled))) return;
-  call.vote(settled);
+  vote_on(call, arguments, settled);
   values.write(settled);
   call.vote();
 }
@@ -204,7 +229,7 @@ void Team::allreduce(std::span<std::byte> buffer, const Layout& layout, Scalar t
   const Values values(*state_->session(), buffer, layout, size_of(type));
   const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, values.size()};
   state_->run_whole([&] {
-    if (values.size() <= kMaxVoteValues) return reduce_in_votes(*state_, values, arguments);
+    if (fits_in_votes(values, arguments)) return reduce_in_votes(*state_, values, arguments);
     const std::size_t most =
         is_one_node(*state_) ? kMostBytesEverywhereInANode : kMostBytesEverywhere;
     if (values.size() <= most / size()) return reduce_everywhere(*state_, values, arguments);

@@ -36,17 +36,26 @@ auto with_type(Scalar type, Visitor visit) {
   return visit(double{});
 }
 
+/// The same bits in either order, also for two zeros or two NaNs. A NaN wins, and -0 is below 0.
+template <class Float>
+Float least(Float one, Float other) {
+  using Bits = std::conditional_t<sizeof(Float) == 4, std::uint32_t, std::uint64_t>;
+  const auto unless_beaten = [](Float value, Float rival) {
+    const Float otherwise = std::isnan(value) ? value : Float{};
+    return std::bit_cast<Bits>(value <= rival ? value : otherwise);
+  };
+  return std::bit_cast<Float>(unless_beaten(one, other) | unless_beaten(other, one));
+}
+
 template <Reduction kHow, class T>
 T combine(T total, T next) {
   if constexpr (kHow == Reduction::sum && std::is_integral_v<T>) {
     return static_cast<T>(static_cast<std::uint64_t>(total) + static_cast<std::uint64_t>(next));
   } else if constexpr (kHow == Reduction::sum) {
     return total + next;
+  } else if constexpr (std::is_floating_point_v<T>) {
+    return kHow == Reduction::min ? least(total, next) : -least(-total, -next);
   } else {
-    // std::min and std::max keep a NaN only in their first argument.
-    if constexpr (std::is_floating_point_v<T>) {
-      if (std::isnan(next)) return next;
-    }
     return kHow == Reduction::min ? std::min(total, next) : std::max(total, next);
   }
 }

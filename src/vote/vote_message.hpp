@@ -2,6 +2,7 @@
 
 #include "base/bytes.hpp"
 #include "base/reduce.hpp"
+#include "base/wide_sum.hpp"
 #include "shm/vote_header.hpp"
 
 namespace landfall {
@@ -12,6 +13,11 @@ struct VoteMessage {
   std::vector<std::byte> values;
 
   bool commits() const { return header.is_last != 0 && header.agreed(); }
+  /// Only those take more bytes than the caller's values.
+  bool has_wide_sums() const {
+    return header.arguments.operation == Operation::allreduce &&
+           values.size() > header.arguments.bytes;
+  }
 
   /// Counts in another vote, or sum of votes.
   void add(const VoteHeader& other, Bytes other_values) {
@@ -26,6 +32,8 @@ struct VoteMessage {
     if (header.dissenter >= 0) {
       header.value_bytes = 0;
       values.clear();
+    } else if (has_wide_sums()) {
+      add_wide_sums(values.data(), other_values);
     } else if (!values.empty()) {
       reduce_into(values.data(), other_values, header.arguments.scalar, header.arguments.reduction);
     }

@@ -73,7 +73,7 @@ TEST(Calls, AllreduceOfEveryType) {
 
 TEST(Calls, AllreduceKeepsANaNFromAnyRank) {
   TestJob job;
-  for (const std::size_t count : {100, 3000}) {
+  for (const std::size_t count : {32, 100, 3000}) {
     auto values = job.allocate<double>(count);
     for (const Reduction reduction : {Reduction::sum, Reduction::min, Reduction::max}) {
       std::ranges::fill(values, 1.0);
@@ -113,7 +113,7 @@ TEST(Calls, AllreduceAddsInRankOrderInOneStepOrTwo) {
 std::uint64_t digest_of_sums(int late_rank) {
   TestJob job;
   std::uint64_t digest = 0;
-  for (const std::size_t count : {100, 3000}) {
+  for (const std::size_t count : {32, 100, 3000}) {
     std::vector<double> values(count);
     for (std::size_t i = 0; i < count; ++i) values[i] = wild_value(job.rank(), i);
     if (job.rank() == late_rank % job.size()) std::this_thread::sleep_for(milliseconds(20));
@@ -128,9 +128,33 @@ TEST(Calls, AllreduceGivesTheSameBitsOnEveryRankAndInEveryRun) {
   EXPECT_EQ(digest_of_sums(0), digest_of_sums(8));
 }
 
+/// The second team has the world's ranks in another order, and so its members on other nodes.
+TEST(Calls, AllreduceGivesTheSameBitsWhereverTheMembersRun) {
+  TestJob job;
+  const auto results = [](const Team& team) {
+    std::vector<std::uint64_t> bits;
+    for (const std::size_t count : {1, 32, 33, 128, 129}) {
+      std::vector<double> values(count);
+      for (std::size_t i = 0; i < count; ++i) values[i] = wild_value(team.rank(), i);
+      std::vector<float> singles(values.begin(), values.end());
+      team.allreduce(values, Reduction::sum);
+      team.allreduce(singles, Reduction::sum);
+      values.insert(values.end(), singles.begin(), singles.end());
+      for (const double value : values) bits.push_back(std::bit_cast<std::uint64_t>(value));
+    }
+    for (const Reduction reduction : {Reduction::min, Reduction::max}) {
+      const double zero = team.allreduce(team.rank() % 2 == 0 ? 0.0 : -0.0, reduction);
+      bits.push_back(std::bit_cast<std::uint64_t>(zero));
+    }
+    return bits;
+  };
+  const std::optional<Team> shuffled = job.world().split(0, job.rank() % 3);
+  EXPECT_TRUE(shuffled && results(*shuffled) == results(job.world()));
+}
+
 TEST(Calls, AllreduceIgnoresTheFloatingPointModeAndLeavesItAlone) {
   TestJob job;
-  for (const std::size_t count : {100, 500, 40'000}) {
+  for (const std::size_t count : {32, 100, 500, 40'000}) {
     std::vector<double> wanted(count);
     for (std::size_t i = 0; i < count; ++i) wanted[i] = wild_value(job.rank(), i);
     std::vector<double> values = wanted;
