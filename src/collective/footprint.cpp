@@ -9,11 +9,15 @@ Footprint::Footprint(const Side& side, const std::byte* buffer)
   hull_.offset += buffer_;
 }
 
-const std::vector<Extent>& Footprint::pieces(const Stamina& stamina) const {
-  if (!pieces_.empty()) return pieces_;
-  pieces_ = side_->pieces(stamina);
-  for (Extent& piece : pieces_) piece.offset += buffer_;
-  return pieces_;
+const std::vector<Box>& Footprint::boxes() const {
+  if (!boxes_.empty()) return boxes_;
+  std::vector<Box> all = side_->packing.boxes(buffer_);
+  if (side_->packing.empty()) {
+    for (const Extent& piece : side_->pieces())
+      all.emplace_back(Extent{buffer_ + piece.offset, piece.bytes});
+  }
+  std::ranges::sort(all, {}, [](const Box& box) { return box.hull().offset; });
+  return boxes_ = std::move(all);
 }
 
 std::optional<Comb> Footprint::comb() const {
@@ -24,11 +28,12 @@ std::optional<Comb> Footprint::comb() const {
 }
 
 bool Footprint::overlaps(const Extent& addresses, const Stamina& stamina) const {
-  return overlap(hull_, addresses) &&
-         std::ranges::any_of(pieces(stamina),
-                             [&](const Extent& piece) { return overlap(piece, addresses); });
+  return overlap(hull_, addresses) && std::ranges::any_of(boxes(), [&](const Box& box) {
+           return box.meets(Box(addresses), stamina);
+         });
 }
 
+/// Spares two fields of one array a comparison of each pair of their boxes.
 bool Footprint::may_overlap(const Footprint& other) const {
   if (!overlap(hull_, other.hull_)) return false;
   const auto one = comb(), two = other.comb();
@@ -37,17 +42,18 @@ bool Footprint::may_overlap(const Footprint& other) const {
 
 bool Footprint::overlaps(const Footprint& other, const Stamina& stamina,
                          const Extent& except) const {
-  // Listing the elements of a large field takes seconds, under the rank's lock.
   if (!may_overlap(other)) return false;
-  const auto is_excepted = [&](const Extent& piece) {
-    return piece.offset == except.offset && piece.bytes == except.bytes;
-  };
-  auto mine = pieces(stamina).begin();
-  auto theirs = other.pieces(stamina).begin();
-  while (mine != pieces_.end() && theirs != other.pieces_.end()) {
-    stamina.spend();
-    if (overlap(*mine, *theirs) && !(is_excepted(*mine) && is_excepted(*theirs))) return true;
-    ++(mine->offset + mine->bytes <= theirs->offset + theirs->bytes ? mine : theirs);
+  // The lowest box that is left can meet only those of the other side that begin within its hull.
+  std::span<const Box> lower = boxes();
+  for (std::span<const Box> upper = other.boxes(); !lower.empty() && !upper.empty();
+       lower = lower.subspan(1)) {
+    if (upper.front().hull().offset < lower.front().hull().offset) std::swap(lower, upper);
+    const Box& lowest = lower.front();
+    for (const Box& box : upper) {
+      if (!overlap(lowest.hull(), box.hull())) break;
+      stamina.spend();
+      if (!(lowest.is(except) && box.is(except)) && lowest.meets(box, stamina)) return true;
+    }
   }
   return false;
 }

@@ -14,20 +14,20 @@ class Footprint {
   /// Has the gaps between the blocks too.
   const Extent& hull() const { return hull_; }
   bool overlaps(const Extent& addresses, const Stamina& stamina = {}) const;
-  /// Quick, but it may say so of two whose elements only lie between each other.
-  bool may_overlap(const Footprint& other) const;
   /// Leaves out a stretch that is exactly `except` in both.
   bool overlaps(const Footprint& other, const Stamina& stamina = {},
                 const Extent& except = {}) const;
 
  private:
-  const std::vector<Extent>& pieces(const Stamina& stamina) const;
+  /// By rising address.
+  const std::vector<Box>& boxes() const;
+  bool may_overlap(const Footprint& other) const;
   std::optional<Comb> comb() const;
 
   const Side* side_ = nullptr;
   std::uint64_t buffer_ = 0;
   Extent hull_;
-  mutable std::vector<Extent> pieces_;  ///< Only needed where hulls overlap.
+  mutable std::vector<Box> boxes_;  ///< Only needed where hulls overlap.
 };
 
 }  // namespace landfall

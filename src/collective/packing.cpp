@@ -28,6 +28,26 @@ std::vector<Dimension> merged(const std::vector<Dimension>& dimensions, std::uin
   return fewer;
 }
 
+/// The largest box that begins with element `at` of the section's array. Moves `at` beyond it.
+Box take_box(const Section& section, Extent first_element, std::uint64_t& at) {
+  const std::vector<Dimension>& dimensions = section.dimensions;
+  std::uint64_t rest = at;
+  for (auto each = dimensions.rbegin(); rest != 0; rest /= each++->extent)
+    first_element.offset += rest % each->extent * each->stride;
+  Box box(first_element);
+  const std::uint64_t left = section.first + section.count - at;
+  std::uint64_t elements = 1;
+  for (auto each = dimensions.rbegin(); each != dimensions.rend(); ++each) {
+    const std::uint64_t count =
+        std::min(each->extent - at / elements % each->extent, left / elements);
+    box.repeat(count, each->stride);
+    elements *= count;
+    if (count != each->extent) break;
+  }
+  at += elements;
+  return box;
+}
+
 /// Elements along the last dimension.
 struct Row {
   std::uint64_t offset;
@@ -204,15 +224,12 @@ void Packing::for_each_row_of(const Extent& packed, Visit visit) const {
   }
 }
 
-std::vector<Extent> Packing::pieces(const Stamina& stamina) const {
-  std::vector<Extent> all;
-  for_each_row(0, bytes() / unit_, [&](const Row& row) {
-    const std::uint64_t each = row.stride == static_cast<std::int64_t>(unit_) ? row.count : 1;
-    for (std::uint64_t i = 0; i < row.count; i += each) {
-      stamina.spend();
-      all.push_back({row.offset + i * row.stride, each * unit_});
-    }
-  });
+std::vector<Box> Packing::boxes(std::uint64_t address) const {
+  std::vector<Box> all;
+  for (const Section& part : parts_) {
+    for (std::uint64_t at = part.first; at < part.first + part.count;)
+      all.push_back(take_box(part, {address + part.origin, unit_}, at));
+  }
   return all;
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/extent.hpp"
-#include "collective/stamina.hpp"
+#include "collective/box.hpp"
 #include "shm/row_maps.hpp"
 
 namespace landfall {
@@ -51,8 +51,8 @@ class Packing {
   Extent hull() const;
   /// One that holds every element. It must not be empty().
   Comb comb() const;
-  /// Every stretch without gaps, in the order of the copy.
-  std::vector<Extent> pieces(const Stamina& stamina) const;
+  /// Its elements in a buffer at that `address`, as a few boxes for each section.
+  std::vector<Box> boxes(std::uint64_t address) const;
 
   /// Each section as rows of a buffer at that `address`. Empty if one has too many dimensions.
   std::vector<Rows> rows(std::uint64_t address) const;

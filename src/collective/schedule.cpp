@@ -58,12 +58,13 @@ bool Schedule::may_overwrite_send() const {
       (send_.may_be_second_address() || receive_.may_be_second_address()))
     return true;
   if (may_share_pages()) return true;
-  if (send_.has_gaps()) return reads().may_overlap(writes());
+  const Stamina stamina([this] { return memory_.check_job(), false; });
+  if (send_.has_gaps()) return reads().overlaps(writes(), stamina);
   // A rank's block for itself may be in place already, as in an allgather in place.
   const Bytes own = send_.at(send_.block(team_.member()));
   const bool is_in_place =
       !receive_.has_gaps() && own.data() == receive_.at(receive_.block(team_.member())).data();
-  return reads().overlaps(writes(), {}, is_in_place ? extent_of(own) : Extent{});
+  return reads().overlaps(writes(), stamina, is_in_place ? extent_of(own) : Extent{});
 }
 
 Schedule::Totals Schedule::count_blocks() const {

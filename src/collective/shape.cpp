@@ -247,11 +247,10 @@ Side Side::selected(const std::function<bool(int member)>& is_selected) const {
   return side;
 }
 
-std::vector<Extent> Side::pieces(const Stamina& stamina) const {
-  std::vector<Extent> all = packing.pieces(stamina);
-  if (packing.empty())
-    for_each_block(*this, [&](std::uint32_t, const Extent& block) { all.push_back(block); });
-  std::ranges::sort(all, {}, [&](const Extent& each) { return stamina.spend(), each.offset; });
+std::vector<Extent> Side::pieces() const {
+  std::vector<Extent> all;
+  for_each_block(*this, [&](std::uint32_t, const Extent& block) { all.push_back(block); });
+  std::ranges::sort(all, {}, &Extent::offset);
   return all;
 }
 

@@ -26,8 +26,8 @@ struct Side {
   Side packed() const;
   /// The blocks of some members as they lie in a copy, from offset 0. It may have a few more.
   Side selected(const std::function<bool(int member)>& is_selected) const;
-  /// The stretches of the caller's buffer that the blocks take, in rising order.
-  std::vector<Extent> pieces(const Stamina& stamina = {}) const;
+  /// The blocks that are not empty, in rising order.
+  std::vector<Extent> pieces() const;
 };
 
 /// What one rank sends and receives in a collective: all that differs between the patterns.

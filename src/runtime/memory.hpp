@@ -98,8 +98,9 @@ class Memory final : public NodeMemory {
   }
   /// For a node that has halted. Afterwards no neighbour or thread copies what this rank has lent.
   void end_loans();
-  /// A long reservation ends if this throws.
+  /// Sets what check_job() does.
   void check_with(LongWork::Check check) { check_ = std::move(check); }
+  void check_job() const override { check_(); }
   Bytes view(int local, const Extent& extent) const override;
 
  private:
@@ -138,7 +139,7 @@ class Memory final : public NodeMemory {
   std::optional<CopyThread> copy_thread_;
   std::unique_ptr<ReaderThread> reader_thread_;
   std::function<void(const Error&)> give_up_;
-  LongWork::Check check_;
+  LongWork::Check check_ = [] {};
 
   mutable std::mutex mutex_;
   Arena heap_;

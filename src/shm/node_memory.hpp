@@ -43,6 +43,8 @@ class NodeMemory {
   virtual std::byte* at(const Extent& extent) const = 0;
   virtual std::uint64_t allocate_private(std::uint64_t bytes) = 0;
   virtual void free_workspace(std::uint64_t offset) = 0;
+  /// Throws if the job has failed, so that long work ends with it.
+  virtual void check_job() const {}
   /// Empty for ordinary memory. Throws if the range is here but in no single live allocation.
   virtual std::optional<std::uint64_t> locate(Bytes range, const char* argument) const = 0;
   /// Whether what seems ordinary memory may be the heap, which the program has mapped again.

@@ -42,7 +42,7 @@ TEST(HeldUp, InASignalHandler) {
   });
 }
 
-/// The two colours of a chessboard, which only a list of their elements tells apart.
+/// The two colours of a chessboard, whose hulls and combs do not tell them apart.
 TEST(HeldUp, ByAComparisonOfPlansOnlyUntilAFault) {
   Job job(bootstrap());
   const Team self = job.world().subset(std::vector{job.rank()});

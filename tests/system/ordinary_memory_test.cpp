@@ -163,6 +163,31 @@ void expect_little_memory(const Job& job) {
 
 TEST(LittleMemory, OnAnOrdinaryKernel) { expect_little_memory(TestJob()); }
 
+/// Each rank sends an inner layer of a field to the outer layer of the next.
+TEST(LittleMemory, ForAHaloOfBoxesInOneArray) {
+  TestJob job;
+  constexpr std::uint64_t kSide = 1600;
+  const Sizes extents = {kSide, 2, kSide};
+  Sizes field(kSide * 2 * kSide, job.rank());
+  const auto box = [&](int member, const Sizes& entries) {
+    Sizes all(3 * job.size());
+    std::ranges::copy(entries, all.begin() + 3 * member);
+    return all;
+  };
+  const Sizes face = {kSide - 2, 1, kSide - 2};
+  const std::size_t before = library_bytes();
+  // A second block, of one element, gives the two sides no common period.
+  Sizes sent = box(job.next(), face), received = box(job.previous(), face);
+  Sizes into = box(job.previous(), {1, 1, 1});
+  std::fill_n(sent.begin() + 3 * job.rank(), 3, 1);
+  std::fill_n(received.begin() + 3 * job.rank(), 3, 1);
+  into[3 * job.rank() + 1] = 1;
+  job.world().alltoallv(field, {sent, box(job.next(), {1, 0, 1}), extents}, field,
+                        {received, into, extents});
+  EXPECT_EQ(std::ranges::count(field, job.previous()), face[0] * face[2]);
+  EXPECT_LT(library_bytes() - before, 16U << 20);
+}
+
 TEST(LittleMemory, WithoutAnyRights) { expect_little_memory(*join_without_rights()); }
 
 TEST(FatalFilter, KillsNobody) {

@@ -1,6 +1,7 @@
 #include "collective/footprint.hpp"
 
 #include <ctime>
+#include <set>
 
 #include "property.hpp"
 
@@ -13,8 +14,27 @@ Side side_of(std::uint64_t element_bytes, const std::vector<Section>& sections) 
   return side;
 }
 
+struct Drawn {
+  std::uint64_t element_bytes;
+  std::vector<Section> sections;
+
+  std::set<std::uint64_t> bytes() const {
+    std::set<std::uint64_t> all;
+    for (const auto& [origin, dimensions, first, count] : sections) {
+      for (std::uint64_t element = first; element < first + count; ++element) {
+        std::uint64_t offset = origin;
+        std::uint64_t rest = element;
+        for (auto each = dimensions.rbegin(); rest != 0; rest /= each++->extent)
+          offset += rest % each->extent * each->stride;
+        for (std::uint64_t byte = 0; byte < element_bytes; ++byte) all.insert(offset + byte);
+      }
+    }
+    return all;
+  }
+};
+
 /// Strides are multiples of one `period`, so that two such sides often interleave.
-Side draw_side(std::int64_t period) {
+Drawn draw_side(std::int64_t period) {
   const std::uint64_t element_bytes = between(1, 3);
   const std::uint64_t field = between(0, 11);
   std::vector<Section> sections(between(1, 2));
@@ -25,21 +45,66 @@ Side draw_side(std::int64_t period) {
     section.dimensions.push_back({between(1, 2), static_cast<std::int64_t>(element_bytes)});
     for (const Section::Dimension& each : section.dimensions) section.count *= each.extent;
   }
-  return side_of(element_bytes, sections);
+  return {element_bytes, sections};
+}
+
+/// Any stretch of the elements of an array with any strides.
+Drawn draw_any_side() {
+  std::vector<Section> sections(between(1, 3));
+  for (Section& section : sections) {
+    section = {1000 + between(0, 100), {}, 0, 1};
+    for (int d = between<int>(1, 3); d > 0; --d) {
+      section.dimensions.push_back({between(1, 5), between<int>(-40, 40)});
+      section.count *= section.dimensions.back().extent;
+    }
+    section.first = between(0, section.count - 1);
+    section.count = between(1, section.count - section.first);
+  }
+  return {between(1, 3), sections};
+}
+
+void check_overlap(const Drawn& one, const Drawn& other) {
+  const std::array<std::byte, 1> buffer{};
+  const std::set<std::uint64_t> bytes = one.bytes();
+  const bool meet =
+      std::ranges::any_of(other.bytes(), [&](auto byte) { return bytes.contains(byte); });
+  const std::array sides = {side_of(one.element_bytes, one.sections),
+                            side_of(other.element_bytes, other.sections)};
+  RC_ASSERT(Footprint(sides[0], buffer.data()).overlaps(Footprint(sides[1], buffer.data())) ==
+            meet);
 }
 
 RC_GTEST_PROP(Footprint, OverlapsExactlyWhereElementsDo, ()) {
-  const std::array<std::byte, 1> buffer{};
   for (int turn = 0; turn < 20; ++turn) {
     const int period = between<int>(6, 12);
-    const std::array sides = {draw_side(period), draw_side(period)};
-    bool meet = false;
-    for (const Extent& one : sides[0].pieces()) {
-      for (const Extent& other : sides[1].pieces()) meet |= overlap(one, other);
-    }
-    RC_ASSERT(Footprint(sides[0], buffer.data()).overlaps(Footprint(sides[1], buffer.data())) ==
-              meet);
+    check_overlap(draw_side(period), draw_side(period));
+    check_overlap(draw_any_side(), draw_any_side());
   }
+}
+
+/// No memory could hold a list of their elements.
+TEST(Footprint, ComparesHugeArraysInFewSteps) {
+  constexpr std::int64_t kSide = 1 << 20;
+  const std::array<std::byte, 1> grid{};
+  const auto meet = [&](const Section& one, const Section& other) {
+    const Side first = side_of(1, {one}), second = side_of(1, {other});
+    return Footprint(first, grid.data()).overlaps(Footprint(second, grid.data()), Stamina([] {
+                                                    return true;
+                                                  }));
+  };
+  const auto transposed_half = [](std::uint64_t origin) {
+    return Section{origin, {{kSide / 2, 1}, {kSide, kSide}}, 0, kSide * kSide / 2};
+  };
+  const auto colour = [](std::int64_t first) {
+    return Section{std::uint64_t(first),
+                   {{kSide / 2, 2 * kSide}, {2, kSide + 1 - 2 * first}, {kSide / 2, 2}},
+                   0,
+                   kSide * kSide / 2};
+  };
+  EXPECT_TRUE(meet(transposed_half(0), {0, {{kSide * kSide, 1}}, 0, kSide * kSide}));
+  EXPECT_TRUE(meet(transposed_half(0), transposed_half(kSide / 2 - 1)));
+  EXPECT_FALSE(meet(transposed_half(0), transposed_half(kSide / 2)));
+  EXPECT_FALSE(meet(colour(0), colour(1)));
 }
 
 TEST(Footprint, TellsTwoFieldsApartWithoutListingThem) {
