@@ -18,6 +18,13 @@ pid_t this_thread() {
   return kId;
 }
 
+/// Such a lane may be the Teller's. Steps then stand still before anybody knows that all have
+/// entered.
+bool has_lane_waited_for_memory(const NodeStatus& status, Time since) {
+  return std::ranges::any_of(status.threads,
+                             [&](const ThreadStatus& lane) { return lane.held_at.load() > since; });
+}
+
 }  // namespace
 
 DeadlockDetector::Wait::Wait(DeadlockDetector& detector, Session::Call& call, Kind kind,
@@ -88,14 +95,15 @@ DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call, Snapshot
       std::exchange(last.deeds, call.one_sided().mark() + call.steps().decided());
   const Duration in_hooks = session_->time_in_hooks();
   const Time now = clock_now();
+  const bool is_held = has_lane_waited_for_memory(session_->status(), last.taken);
   // A hook that only polls another library takes next to no time.
   const bool hook_works = 2 * (in_hooks - std::exchange(last.in_hooks, in_hooks)) >
                           now - std::exchange(last.taken, now);
   const bool is_still = !last.waits_changed && !hook_works && last.parked &&
                         last.parked == parked_before && last.deeds == deeds_before;
   // A rank that stands still gets no further with its unwinding, so its farewells need not wait.
-  const bool is_busy = !call.one_sided().is_all_flushed() || call.steps().moves_blocks() ||
-                       (is_still && call.steps().hasten());
+  const bool is_busy = is_held || !call.one_sided().is_all_flushed() ||
+                       call.steps().moves_blocks() || (is_still && call.steps().hasten());
   last.waits_changed = is_busy;
   if (!is_still || is_busy) return Kind::none;
   const auto waits_for = [&](Kind kind) {

@@ -16,7 +16,7 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t firs
            Rings* rings)
     : node_(node),
       status_(node.status.threads[index]),
-      landing_(node),
+      landing_(node, index),
       shm_(landing_),
       udp_(node, status_.counts, uplink,
            {node.index, index, first_number, &landing_,

@@ -36,6 +36,7 @@ void Landing::write(int target, std::uint64_t offset, Bytes bytes, bool is_bulk)
   if (has_failed_) return;
   note_write(target);
   if (ExposedMemory::names(offset)) {
+    const auto copying = status_.copying();
     const std::scoped_lock lock(exposed_of(target).lane_mutex());
     return write_exposed(target, offset, bytes);
   }
@@ -49,6 +50,7 @@ void Landing::write(int target, std::uint64_t offset, Bytes bytes, bool is_bulk)
 void Landing::read(int target, std::uint64_t offset, std::span<std::byte> into) {
   if (!ExposedMemory::names(offset))
     return word_safe_copy(into.data(), view(target, offset, into.size()));
+  const auto copying = status_.copying();
   const std::scoped_lock lock(exposed_of(target).lane_mutex());
   read_exposed(target, offset, into);
 }
@@ -62,6 +64,7 @@ std::uint64_t Landing::atomic(int target, std::uint64_t offset, const Operands& 
   note_write(target);
   if (!ExposedMemory::names(offset))
     return run_atomic(&node_.ranks[target].memory[offset], operands);
+  const auto copying = status_.copying();
   const std::scoped_lock lock(exposed_of(target).lane_mutex());
   std::uint64_t copy = 0;
   const std::span word(reinterpret_cast<std::byte*>(&copy), operands.bytes);

@@ -8,7 +8,8 @@ namespace landfall {
 /// The target's side of one lane. It reaches the heaps and the ExposedMemory of the node's ranks.
 class Landing final : public LocalHeaps {
  public:
-  explicit Landing(const Node& node) : node_(node), is_written_(node.ranks.size()) {}
+  Landing(const Node& node, int lane)
+      : node_(node), status_(node.status.threads[lane]), is_written_(node.ranks.size()) {}
 
   bool contains(int target, std::uint64_t offset, std::uint64_t bytes) const override;
   void write(int target, std::uint64_t offset, Bytes bytes, bool is_bulk) override;
@@ -30,6 +31,7 @@ class Landing final : public LocalHeaps {
   void write_exposed(int target, std::uint64_t offset, Bytes bytes);
 
   const Node& node_;
+  ThreadStatus& status_;
   std::vector<bool> is_written_;
   std::vector<int> written_;
   bool has_failed_ = false;

@@ -33,6 +33,7 @@ bool OrdinaryBlocks::Rank::read(std::span<const Bytes> parts, std::byte* into) {
 }
 
 void OrdinaryBlocks::Rank::copy(Use use, ProcessMemory::Stretches stretches) {
+  const auto copying = status.copying();
   const auto fault = has_failed ? std::nullopt : lent.copy(local, use, stretches);
   if (!fault) return;
   has_failed = true;

@@ -25,13 +25,15 @@ class OrdinaryBlocks {
 
  private:
   struct Rank final : BlockReader {
-    Rank(const Node& of, int index, ThreadStatus& lane) : node(of), local(index), lent(of, lane) {}
+    Rank(const Node& of, int index, ThreadStatus& lane)
+        : node(of), local(index), status(lane), lent(of, lane) {}
 
     bool read(std::span<const Bytes> parts, std::byte* into) override;
     void copy(Use use, ProcessMemory::Stretches stretches);
 
     const Node& node;
     int local;
+    ThreadStatus& status;
     LentMemory lent;
     std::vector<ProcessMemory::Stretch> reads;
     std::vector<ProcessMemory::Stretch> writes;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/scope_exit.hpp"
 #include "landfall/error.hpp"
 #include "shm/inflow.hpp"
 #include "shm/leavers.hpp"
@@ -105,10 +106,18 @@ struct ThreadStatus {
   std::atomic<Time> held_at;        ///< When it was last seen to wait for a rank's memory.
   std::atomic<bool> is_idle;        ///< A lane sleeps beyond `ran_at`, which HeldLanes then renews.
   std::atomic<Duration> core_wait;  ///< See CoreWait. It is stored before `ran_at`.
+  std::atomic<bool>
+      is_copying;  ///< A lane copies a rank's ordinary memory, or waits for its turn to.
   alignas(kCacheLine) std::atomic<std::uint32_t> halted;
   std::atomic<std::uint32_t> resends;  ///< 1 while a lane may read a block for a second time.
   SharedUnanswered longest_wait;
   Counts counts;
+
+  /// Sets `is_copying` while the result lasts.
+  [[nodiscard]] auto copying() {
+    is_copying.store(true, std::memory_order_relaxed);
+    return ScopeExit([this] { is_copying.store(false, std::memory_order_relaxed); });
+  }
 };
 
 /// The control thread's place after the lanes, in every table of the engine's threads.

@@ -456,6 +456,28 @@ TEST(HeldOwner, APageThatTakesLongerThanALeaseOnlySlowsTheStep) {
   EXPECT_TRUE(holds_alltoall(job->world(), receive.words(), 0));
 }
 
+/// The one lane of node 0 counts the votes of the even ranks, and waits while rank 0 copies its
+/// rows.
+TEST(HeldTeller, IsNoDeadlock) {
+  TestJob job;
+  const Team team = job.world().subset(std::array{job.rank() % 2, job.rank() % 2 + 2});
+  constexpr std::uint64_t kRows = 1 << 17;
+  const Pages send(job, 32 * kRows), receive(job, 16 * kRows);
+  const Sizes extents = {kRows, 64};
+  const std::vector<std::int64_t> strides = {1024, 8};
+  Plan plan = team.plan(make_exchange(Pattern::alltoall, send.words(), receive.words(), 0,
+                                      {{}, {}, extents, strides}));
+  static void* slow_page = nullptr;
+  slow_page = &send.words()[send.words().size() / 2];
+  if (job.rank() == 0) mprotect(slow_page, 1, PROT_NONE);
+  std::signal(SIGSEGV, [](int) { sleep(20), mprotect(slow_page, 1, PROT_READ); });
+  job.world().barrier();
+  if (job.rank() == 2) std::this_thread::sleep_for(milliseconds(500));
+  if (job.rank() % 2 == 0) plan.start(), plan.wait();
+  EXPECT_NO_THROW(job.world().barrier());
+  std::signal(SIGSEGV, SIG_DFL);
+}
+
 /// Rank 0 unmaps a page of a started plan, before the last rank lets its blocks move.
 void expect_error_of_rank_0(bool unmaps_send, std::string_view words) {
   Job job(bootstrap());

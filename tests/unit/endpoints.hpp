@@ -34,7 +34,7 @@ class Endpoints : public testing::Test {
     }
 
     FakeNode fake;
-    Landing heaps{fake.node};
+    Landing heaps{fake.node, 0};
     std::optional<UdpEndpoint> udp;
     Duration delay{};  ///< Of what it sends.
     bool is_paused = false;

@@ -45,7 +45,8 @@ class LateLanes : public testing::Test {
     threads_.emplace_back([=, this] { lanes_.enrol(lane), work(); });
   }
   void start_copy(int lane) {
-    start(lane, [this] {
+    start(lane, [=, this] {
+      const auto copying = status_->threads[lane].copying();
       char byte = 0;
       const iovec here{&byte, 1};
       const iovec there{page_.data(), 1};
@@ -53,10 +54,7 @@ class LateLanes : public testing::Test {
     });
   }
   void start_other_waits() {
-    start(1, [this] { end_.wait(0); });
-    start(2, [this] {
-      while (end_.load() == 0) usleep(1000);
-    });
+    for (const int lane : {1, 2}) start(lane, [this] { end_.wait(0); });
   }
   /// Looks until that lane is held, or for as many milliseconds.
   bool is_seen_held(int lane, int milliseconds) {
@@ -78,10 +76,16 @@ class LateLanes : public testing::Test {
 
 TEST_F(LateLanes, OneInACopyIsHeldAndSoIsOneThatWaitsForItsTurn) {
   start_copy(0);
+  const auto waits_for_its_turn = status_->threads[1].copying();
   start_other_waits();
   EXPECT_TRUE(is_seen_held(0, 30'000));
   EXPECT_TRUE(is_seen_held(1, 30'000));
   EXPECT_FALSE(is_seen_held(2, 100));
+}
+
+TEST_F(LateLanes, OneInACopyIsHeldThoughLinuxTellsNothingOfIt) {
+  const auto copying = status_->threads[0].copying();
+  EXPECT_TRUE(is_seen_held(0, 1));
 }
 
 TEST_F(LateLanes, WithoutACopyNoneIsHeld) {
