@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/compound_call.hpp"
 #include "api/split.hpp"
 #include "api/team_state.hpp"
 
@@ -45,11 +46,10 @@ std::optional<Team> Team::split(int colour, int key) const {
   // Now, since the others would have a team that lacks this rank.
   Workspace room(state_->session()->memory(), sizeof(Slot));
   return state_->run_whole([&]() -> std::optional<Team> {
-    std::uint32_t part = 0;
+    CompoundCall call(*state_, {.operation = Operation::split});
     std::vector<int> members =
-        find_fellows(rank(), size(), {colour, key}, [&](const Exchange& exchange) {
-          state_->exchange(exchange, Arguments{.operation = Operation::split, .part = part++});
-        });
+        find_fellows(rank(), size(), {colour, key},
+                     [&](const Exchange& exchange) { call.exchange(call.schedule(exchange)); });
     if (colour < 0) return std::nullopt;
     for (int& member : members) member = world_rank(member);
     return Team(std::make_shared<State>(state_->session(), state_->detector(),

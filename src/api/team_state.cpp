@@ -65,10 +65,9 @@ void Team::State::vote(const Arguments& arguments, std::span<std::byte> values) 
   step(Turn(*this), vote_for(arguments), nullptr, values);
 }
 
-void Team::State::exchange(const Exchange& exchange, std::optional<Arguments> arguments) {
+void Team::State::exchange(const Exchange& exchange) {
   const Schedule mine = schedule(exchange);
-  step(Turn(*this), vote_for(arguments.value_or(mine.shape().arguments), mine.shape().balance),
-       &mine);
+  step(Turn(*this), vote_for(mine.shape().arguments, mine.shape().balance), &mine);
 }
 
 }  // namespace landfall

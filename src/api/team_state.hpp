@@ -44,8 +44,7 @@ class Team::State {
                   std::span<std::byte> values = {});
   /// A step that only votes. `values` are replaced by their reduction.
   void vote(const Arguments& arguments, std::span<std::byte> values = {});
-  /// `arguments` are what the ranks must agree on, if the exchange is part of another call.
-  void exchange(const Exchange& exchange, std::optional<Arguments> arguments = std::nullopt);
+  void exchange(const Exchange& exchange);
 
   /// Runs `body`, a call that goes on after one of the team's steps. The other members count on
   /// the rest of it from then on, so a full heap ends the job.
