@@ -109,8 +109,9 @@ Allocation Job::allocate_bytes(std::size_t count, std::size_t element_bytes,
     const Extent place = agree_on_place(call, *session_, agree_on_need(call, mine, alignment));
     Memory& memory = session_->memory();
     reserve(call, *session_, place);
-    memory.claim_in_heap(place);
+    const Extent used = memory.claim_in_heap(place);
     Allocation allocation(session_, {memory.at(place), mine});
+    memory.zero_in_heap(used, [&] { memory.check_job(); });
     call.vote();  // Nobody may put to it before everybody has zeroed it.
     return allocation;
   });
@@ -145,7 +146,9 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
       memory.restore_in_heap(claim);
       throw;
     }
-    memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)});
+    // No fault ends this early, since the block would be left half moved.
+    memory.zero_in_heap(
+        memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)}));
     block.bytes_ = {memory.at(place), mine};
     try {
       call.vote();  // Nobody may put to it before everybody has moved it.

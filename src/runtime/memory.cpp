@@ -195,7 +195,7 @@ std::uint64_t Memory::find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
   return heap_.find(bytes, alignment, from);
 }
 
-void Memory::claim_in_heap(const Extent& extent, const Extent& contents) {
+Extent Memory::claim_in_heap(const Extent& extent, const Extent& contents) {
   std::unique_lock lock(mutex_);
   heap_.claim(extent);
   const std::uint64_t end = extent.offset + extent.bytes;
@@ -206,16 +206,21 @@ void Memory::claim_in_heap(const Extent& extent, const Extent& contents) {
   lock.unlock();
   if (contents.offset != extent.offset) move_in_heap(contents, extent.offset);
   const std::uint64_t fresh = extent.offset + contents.bytes;
-  if (used_end > fresh) zero_in_heap({fresh, used_end - fresh});
+  return {fresh, std::max(used_end, fresh) - fresh};
 }
 
-void Memory::zero_in_heap(const Extent& extent) {
+void Memory::zero_in_heap(const Extent& extent, const LongWork::Check& check) {
   // A hole reads as zeroes too, and leaves the sparse bytes without pages.
   const std::uint64_t end = extent.offset + extent.bytes;
   const std::uint64_t sparse_end = std::clamp(sparse_bytes_, extent.offset, end);
   if (sparse_end > extent.offset)
     drop_pages(file_, in_file({extent.offset, sparse_end - extent.offset}));
-  std::memset(heap_start() + sparse_end, 0, end - sparse_end);
+  LongWork work(check);
+  for (std::uint64_t at = sparse_end; at < end; at += LongWork::kBytesBetweenChecks) {
+    const std::uint64_t bytes = std::min(LongWork::kBytesBetweenChecks, end - at);
+    std::memset(heap_start() + at, 0, bytes);
+    work.count(bytes);
+  }
 }
 
 /// Reading a hole would give it a page, so holes move as holes.

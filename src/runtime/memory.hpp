@@ -71,8 +71,10 @@ class Memory final : public NodeMemory {
 
   std::uint64_t find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
                              std::uint64_t from) const;
-  /// Moves `contents`, which may overlap it, to its start, and zeroes the rest.
-  void claim_in_heap(const Extent& extent, const Extent& contents = {});
+  /// Moves `contents`, which may overlap it, to its start. Returns the part of the rest that may
+  /// not be zero.
+  Extent claim_in_heap(const Extent& extent, const Extent& contents = {});
+  void zero_in_heap(const Extent& extent, const LongWork::Check& check = {});
   /// Undoes a release.
   void restore_in_heap(const Claim& claim);
   std::uint64_t allocate_private(std::uint64_t bytes) override;
@@ -112,7 +114,6 @@ class Memory final : public NodeMemory {
   };
 
   std::optional<std::uint64_t> symmetric_offset(const void* address, std::size_t bytes) const;
-  void zero_in_heap(const Extent& extent);
   void move_in_heap(const Extent& contents, std::uint64_t to);
   std::byte* heap_start() const { return heap_mapping_.bytes().data(); }
   std::uint64_t offset_in_heap(const void* address) const {

@@ -82,6 +82,36 @@ TEST(LongCopies, ACheckpointAndAReservationEndWithTheJob) {
   EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.allocate_private<char>(kBytes); }));
 }
 
+/// The job fails while rank 0 zeroes the first page.
+TEST(LongCopies, TheZeroesOfAnAllocationEndWithTheJob) {
+  constexpr std::size_t kBytes = 7 << 20;
+  Job job(bootstrap());
+  static std::byte* start = nullptr;
+  static std::atomic<bool> is_zeroing = false;
+  static std::atomic<bool> has_failed = false;
+  {
+    auto earlier = job.allocate<std::byte>(kBytes);
+    start = earlier.data();
+    earlier[kBytes - 1] = std::byte{1};
+  }
+  std::signal(SIGSEGV, [](int) {
+    for (is_zeroing = true; !has_failed;) usleep(1000);
+    mprotect(start, 1, PROT_READ | PROT_WRITE);
+  });
+  std::jthread aborts;
+  if (job.rank() == 0) {
+    ASSERT_EQ(mprotect(start, 1, PROT_NONE), 0);
+    aborts = std::jthread([&] {
+      EXPECT_TRUE(eventually([] { return is_zeroing.load(); }));
+      job.abort("enough");
+      has_failed = true;
+    });
+  }
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.allocate<std::byte>(kBytes); }));
+  EXPECT_TRUE(job.rank() != 0 || start[kBytes - 1] == std::byte{1}) << "it went on to the end";
+  std::signal(SIGSEGV, SIG_DFL);
+}
+
 TEST(LongCopies, AGetWithinTheNodeIsNoSilence) {
   TestJob job;
   const SlowMemory slow;

@@ -1,0 +1,15 @@
+# A large `allocate` held back the error of a fault
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A peer was killed while a rank allocated gibibytes of heap that had been used before. Its error came after 5 to 12 s.
+
+**Cause.** One `memset` zeroed the whole block.
+
+**Fix.** The zeroing looks for a fault every 4 MiB.
+
+**Not changed.** `reallocate_bytes` and the last copy of a restore still run to their end. Stopping halfway would leave the program's data half replaced, and the call would fail on some ranks only.
+
+**Cost.** None.
+
+**Test.** `LongCopies.TheZeroesOfAnAllocationEndWithTheJob`, in `system.LongCopies.EndWithTheJob`.
