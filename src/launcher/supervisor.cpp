@@ -292,6 +292,11 @@ void Supervisor::reap(Time now) {
     if (ended.empty()) {
       if (pmi_ && pmi_->loses_server(pid))
         fail_to_start(Error(Code::startup, "MPI has lost its server landfall-pmi"));
+      if (name == disk::kWriterName && WIFSIGNALED(status) && !running_.empty()) {
+        log_without_waiting(
+            format_log_line("a writer of checkpoints was killed; the last checkpoint may not be on "
+                            "disk until the ranks have replaced it"));
+      }
       if (name == kEngineName && WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
         begin_ending(now, time_for_survivors(settings_));
       }

@@ -37,6 +37,12 @@ class LostWriters(DiskTest):
         kill_writers(self)
         self.assert_ends_with(job, 2)
 
+    def test_the_launcher_tells_of_one_while_the_ranks_compute(self):
+        job = self.pause_writer_until(2, "leave")
+        kill_writers(self)
+        job.await_text("a writer of checkpoints was killed")
+        self.assert_ends_with(job, 2)
+
     def test_also_for_a_program_that_polls(self):
         job = self.pause_writer_until(2, "await_on_disk=2")
         kill_writers(self)
@@ -89,9 +95,12 @@ class Waits(FailingDiskTest):
         self.assertEqual(self.listing(), [(1, "whole")])
 
     def test_a_restored_checkpoint_is_awaited_through_a_long_sync(self):
-        self.run_saver("--nodes 1", "save=1 unfinished")
+        self.run_saver("--nodes 1", "save=1 wait_for_disk save=2 unfinished")
+        (self.newest() / "part-0").unlink()
         self.touch("slow_records")
-        self.assertIn("the disk has it", self.run_saver("--nodes 1", "restore wait_for_disk"))
+        text = self.run_saver("--nodes 1", "restore on_disk wait_for_disk")
+        self.assertIn("the disk has it", text)
+        self.assertNotIn("on disk: 2", text)
 
     def start_alone(self, steps, **variables):
         job = self.start(SAVER, "save=1", "await_file=go", *steps.split(),

@@ -141,6 +141,7 @@ void Drain::note_restored(const Key& key, std::uint64_t step) {
   last_ = last_but_one_ = {};
   doubles_.clear();
   status_.step_on_disk.reset();
+  host_.show(status_);  // The step that it showed may be a damaged one's.
   restored_ = {key, step};
   count_restored();
   host_.show(status_);
