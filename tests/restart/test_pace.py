@@ -60,7 +60,7 @@ class Moves(MoveTest):
 class FailedMoves(MoveTest):
     def test_are_undone_though_the_ranks_leave_in_good_order(self):
         script = ("echo >> starts$LANDFALL_RANK; [ $(wc -l < starts$LANDFALL_RANK) = 2 ] && "
-                  f"exec {SAVER} leave exit=1; exec {SAVER} restore save_until=go")
+                  f"LANDFALL_RESTARTS=9; exec {SAVER} leave#9 exit=1#9 restore save_until=go")
         for machine in range(self.NODES + self.SPARES):
             self.boot(machine, "--max-restarts 1", "sh", "-c", script)
         self.await_text("saved 1\n", self.NODES)

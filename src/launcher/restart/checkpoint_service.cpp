@@ -176,6 +176,10 @@ void CheckpointService::note_end() {
   if (ledger_.stored().id != base_.id) ledger_.stored().sequel.has_ended = true;
 }
 
+void CheckpointService::forget_leave() {
+  if (ledger_.stored().id == base_.id) ledger_.stored().sequel.has_left = base_.sequel.has_left;
+}
+
 bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   Checkpoint& last = ledger_.stored();
   // The kernel drops a descriptor that the receiver has no room for.

@@ -45,8 +45,10 @@ class CheckpointService {
   void advance(Time now);
   Time deadline() const;
 
-  /// A rank's command has exited with status 0.
+  /// A rank has ended, and no Job was to follow its last.
   void note_end();
+  /// A Job that has left without restoring the base has not finished it.
+  void forget_leave();
   /// False if the request is not about checkpoints.
   bool serve(int rank, const Fields& request, Fd attached);
 

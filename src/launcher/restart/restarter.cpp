@@ -392,6 +392,8 @@ class Restarter {
     // A restart that goes back to the disk must not find the run finished.
     doubtful_marks_ = outcome.doubtful_marks();
     if (outcome.failed()) disk::begin_revoking(doubtful_marks_);
+    // The job restored before it moved, so one that does not now has given up.
+    if (would_undo_move()) checkpoints_.forget_leave();
     const RunEnd end = outcome.end(ranks, would_undo_move());
     const std::string cause = explain(outcome);
     const Ledger& ledger = checkpoints_.ledger();

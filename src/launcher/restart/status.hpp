@@ -42,7 +42,7 @@ struct Owner {
 /// What a launcher has seen since a checkpoint was made. Each member only grows.
 struct Sequel {
   bool has_left = false;   ///< The checkpoint's Job has finished.
-  bool has_ended = false;  ///< A rank's command has succeeded, so no Job was still to come.
+  bool has_ended = false;  ///< A rank has ended with no Job still to come.
   bool is_passed = false;  ///< Another Job has joined since the checkpoint's own finished.
   bool is_shared = false;  ///< A second Job has asked for its name, so none may restore it.
 
