@@ -62,7 +62,7 @@ class Suspended(LaunchTest):
         time.sleep(6)  # Longer than a stopped rank lasts after a failure.
         os.killpg(job.process.pid, signal.SIGCONT)
         (self.folder / "go").touch()
-        self.succeeds(job)
+        self.stops(job, signal.SIGTERM)
 
 
 if __name__ == "__main__":
