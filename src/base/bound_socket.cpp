@@ -1,6 +1,7 @@
 #include "base/bound_socket.hpp"
 
 #include <fmt/format.h>
+#include <linux/in6.h>
 
 namespace landfall {
 
@@ -14,6 +15,11 @@ Fd open_socket(const IpAddress& ip, int type) {
   const int off = 0;
   if (ip.is_v6()) ::setsockopt(fd.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
   return fd;
+}
+
+void prefer_permanent_address(int socket) {
+  const int kind = IPV6_PREFER_SRC_PUBLIC;
+  ::setsockopt(socket, IPPROTO_IPV6, IPV6_ADDR_PREFERENCES, &kind, sizeof kind);
 }
 
 BoundSocket bind_udp(const IpAddress& ip, int port) {

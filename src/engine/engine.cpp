@@ -70,9 +70,8 @@ class Engine {
     local_ranks_.admit(Fd(kListenerFd), segment_);
     settle_on_cores();
     prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
-    for (int lane = 0; lane < config_.job.lanes; ++lane)
-      add_thread(lane, kFirstLaneSocketFd + lane);
-    add_thread(kControl, kControlSocketFd);
+    for (int lane = 0; lane < config_.job.lanes; ++lane) add_thread(lane, lane + 1);
+    add_thread(kControl, 0);
     status_mail_.emplace();
     status_listener_ = listen_for_status(config_.job.key);
     bulletin_file_ = make_memory_file("landfall-bulletin", sizeof(Bulletin));
@@ -102,9 +101,13 @@ class Engine {
     config.ranks_yield = config.engine_spins && config.may_take_turns;
   }
 
-  void add_thread(int thread, int socket) {
+  /// `place` is that of its sockets among those that the engine was started with.
+  void add_thread(int thread, int place) {
+    RailSockets sockets;
+    for (int rail = 0; rail < config_.job.rails; ++rail)
+      sockets[rail] = Fd(kFirstSocketFd + place * config_.job.rails + rail);
     rings_[thread] = doorbells_.listen_as_thread(thread);
-    sockets_[thread].emplace(Fd(socket), config_, thread, segment_.status(),
+    sockets_[thread].emplace(std::move(sockets), config_, thread, segment_.status(),
                              segment_.status().threads[thread].counts);
   }
 

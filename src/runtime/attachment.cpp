@@ -89,8 +89,8 @@ Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequ
     prepare(choice.job_id);
     attachment.memory = std::make_unique<Memory>(topology.heap_bytes, place.local);
     attachment.memory->start_heap(topology.sparse_bytes, topology.reserved_bytes);
-    BoundSocket mine = bind_rank_socket(settings, topology, choice.rails, place.node);
-    attachment.socket = std::move(mine.socket);
+    BoundRails mine = bind_rank_socket(settings, topology, choice.rails, place.node);
+    attachment.sockets = std::move(mine.sockets);
     return to_answer(mine.port) + (engine ? to_answer(engine->announcement()) : "");
   });
   const auto nodes = read_leaders<Announcement>(bound, topology);

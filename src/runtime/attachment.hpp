@@ -18,8 +18,8 @@ struct Attachment {
   std::unique_ptr<Memory> memory;
   std::vector<ProcessMemory> neighbours;  ///< By local rank. It has no descriptors for them.
   std::unique_ptr<Doorbells> doorbells;
-  Fd socket;  ///< For the rank's own blocks and votes.
-  Fd engine;  ///< A pidfd.
+  RailSockets sockets;  ///< For the rank's own blocks and votes.
+  Fd engine;            ///< A pidfd.
   Fd kill_switch;
   Fd bulletin;  ///< Until the launcher has it.
   HomeCore home;

@@ -78,16 +78,36 @@ namespace {
 /// A verdict's floods come in bursts that no credit limits, and only after a fault take any memory.
 constexpr std::uint64_t kLeastControlBuffer = 4 << 20;
 
-/// One socket serves all rails. `index` is as for job_port().
-BoundSocket bind_socket(const Settings& settings, const std::vector<Network>& rails, int node,
-                        int index, std::uint64_t least_buffer = 0) {
-  const IpAddress& ip = rails.front().cards[node].ip;
-  BoundSocket bound = bind_udp(rails.size() == 1 ? ip : ip.wildcard(), job_port(settings, index));
+/// A port that is free on one rail may be taken on another.
+constexpr int kMostPortTries = 100;
+
+BoundRails bind_rails(const std::vector<Network>& rails, int node, int port) {
+  for (int tries = 1;; ++tries) {
+    BoundRails bound{{}, htons(port)};
+    try {
+      for (std::size_t rail = 0; rail < rails.size(); ++rail) {
+        BoundSocket each = bind_udp(rails[rail].cards[node].ip, ntohs(bound.port));
+        bound.sockets[rail] = std::move(each.socket);
+        bound.port = each.port;
+      }
+      return bound;
+    } catch (const Error&) {
+      if (port != 0 || !bound.sockets[0] || tries == kMostPortTries) throw;
+    }
+  }
+}
+
+/// `index` is as for job_port().
+BoundRails bind_socket(const Settings& settings, const std::vector<Network>& rails, int node,
+                       int index, std::uint64_t least_buffer = 0) {
+  BoundRails bound = bind_rails(rails, node, job_port(settings, index));
   const int buffer = static_cast<int>(
       std::clamp<std::uint64_t>(settings.socket_buffer_bytes, least_buffer, 1 << 29));
-  for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
-    checked(setsockopt(bound.socket.get(), SOL_SOCKET, option, &buffer, sizeof buffer),
-            "size a socket's buffer");
+  for (const Fd& socket : std::span(bound.sockets).first(rails.size())) {
+    for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
+      checked(setsockopt(socket.get(), SOL_SOCKET, option, &buffer, sizeof buffer),
+              "size a socket's buffer");
+    }
   }
   return bound;
 }
@@ -139,8 +159,8 @@ Duration join_limit(const Settings& settings, const std::vector<Announcement>& n
                   std::min(kJoinLimit, settings.startup_timeout));
 }
 
-BoundSocket bind_rank_socket(const Settings& settings, const Topology& topology,
-                             const std::vector<Network>& rails, int node) {
+BoundRails bind_rank_socket(const Settings& settings, const Topology& topology,
+                            const std::vector<Network>& rails, int node) {
   return bind_socket(settings, rails, node, topology.rank_port());
 }
 
@@ -171,10 +191,10 @@ EngineStart::EngineStart(const Settings& settings, const Topology& topology,
   listener_ = listen_locally(LocalName(announcement_.listener));
 
   for (int i = 0; i <= topology.lanes; ++i) {
-    BoundSocket bound = bind_socket(settings, rails, node, topology.first_engine_port() + i,
-                                    i == 0 ? kLeastControlBuffer : 0);
+    BoundRails bound = bind_socket(settings, rails, node, topology.first_engine_port() + i,
+                                   i == 0 ? kLeastControlBuffer : 0);
     announcement_.address.ports[i == 0 ? kControl : i - 1] = bound.port;
-    sockets_.push_back(std::move(bound.socket));
+    std::ranges::move(std::span(bound.sockets).first(rails.size()), std::back_inserter(sockets_));
   }
   announcement_.socket_bytes = capacity_of(sockets_.back(), ip.is_loopback() && settings.offload);
   announce_transport(settings, announcement_);
@@ -196,6 +216,7 @@ void EngineStart::spawn(const std::vector<Announcement>& nodes,
 void EngineStart::configure_rails(EngineConfig& config) const {
   const std::vector<Interface> interfaces =
       topology_.spans_hosts ? list_interfaces() : std::vector<Interface>();
+  const bool keeps_to_cards = rails_.size() > 1 || !settings_.interface.empty();
   config.job.rails = static_cast<int>(rails_.size());
   config.job.is_ipv6 = rails_[0].cards[node_].ip.is_v6();
   config.job.may_have_many_paths = !rails_[0].cards[node_].ip.is_loopback();
@@ -203,9 +224,9 @@ void EngineStart::configure_rails(EngineConfig& config) const {
     const std::vector<Card>& cards = rails_[rail].cards;
     for (std::size_t peer = 0; peer < cards.size(); ++peer) {
       const Card& card = cards[peer];
-      config.ends[peer][rail] = {
-          card.ip, card_towards(interfaces, cards[node_].ip, card.ip, rails_.size() > 1),
-          card.megabits, card.name};
+      config.ends[peer][rail] = {card.ip,
+                                 card_towards(interfaces, cards[node_].ip, card.ip, keeps_to_cards),
+                                 card.megabits, card.name};
     }
   }
 }
@@ -235,7 +256,6 @@ void EngineStart::configure(EngineConfig& config, const std::vector<Announcement
   config.starter = getpid();
   config.network = settings_.network;
   config.seed = settings_.seed;
-  config.has_fixed_ports = settings_.port != 0;
   config.offload = settings_.offload;
   config.fabric = fabric_config_of(settings_);
   config.cpus = topology_.cpus;

@@ -29,8 +29,13 @@ Duration join_limit(const Settings& settings, const std::vector<Announcement>& n
 void start_helper(std::string_view name, std::vector<std::string> words,
                   const std::vector<int>& fds);
 
-BoundSocket bind_rank_socket(const Settings& settings, const Topology& topology,
-                             const std::vector<Network>& rails, int node);
+struct BoundRails {
+  RailSockets sockets;
+  std::uint16_t port = 0;  ///< In network byte order.
+};
+
+BoundRails bind_rank_socket(const Settings& settings, const Topology& topology,
+                            const std::vector<Network>& rails, int node);
 
 /// Lets a node's first rank bind the engine's sockets, so that it can report what goes wrong, and
 /// later start the engine on them.

@@ -47,7 +47,7 @@ NetworkProbe::NetworkProbe(Fd socket, const std::vector<Network>& networks, int 
       const IpAddress& from = network.cards[node].ip;
       const IpAddress& to = network.cards[peer].ip;
       neighbours_[side].ways.push_back(
-          {from, {to, ports[peer]}, card_towards(interfaces, from, to, true)});
+          {from, {to, ports[peer]}, card_towards(interfaces, from, to, !network.is_routed)});
     }
   }
   for (const Network& each : networks) worths_.emplace_back(each.megabits(), each.mtu());
@@ -126,8 +126,10 @@ void NetworkProbe::send(const Way& way, Datagram datagram) const {
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> control{};
   msghdr message{to.get(), to.size(), &part, 1, control.data(), 0, 0};
   if (way.from.is_v6()) {
-    set_control(message, IPPROTO_IPV6, IPV6_PKTINFO,
-                in6_pktinfo{way.from.v6(), static_cast<unsigned>(way.card)});
+    // With a source address, the card would be a mere hint.
+    set_control(
+        message, IPPROTO_IPV6, IPV6_PKTINFO,
+        in6_pktinfo{way.card == 0 ? way.from.v6() : in6_addr{}, static_cast<unsigned>(way.card)});
   } else {
     set_control(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{way.card, way.from.v4(), {}});
   }

@@ -53,7 +53,7 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
       node_(node_of(attachment)),
       queues_(*node_.ranks[config_.job.places[rank].local].queues),
       bell_(queues_.caller_bell),
-      socket_(std::move(attachment.socket), config_, kRankSocket, node_.status, queues_.counts),
+      socket_(std::move(attachment.sockets), config_, kRankSocket, node_.status, queues_.counts),
       timer_(
           checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")),
       progress_(node_, config_.job.places[rank].local, *attachment.memory,
@@ -214,15 +214,11 @@ void RankDriver::hand_over() {
   if (bell_.has_dozers()) node_.waker.wake_rank(bell_);  // The thread may still sleep on the bell.
 }
 
-void RankDriver::release_port() {
-  // Another thread may still poll the descriptor, so its number must not come free.
-  const Fd unbound(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  dup3(unbound.get(), socket_.fd(), O_CLOEXEC);
-}
+void RankDriver::release_port() { socket_.release_port(); }
 
 /// The child must not hold the port. It may have no other descriptor to spare for its mark.
 void RankDriver::set_up_child() const {
-  close(socket_.fd());
+  socket_.close_in_child();
   attachment_.memory->mark_as_shared();
 }
 
@@ -277,11 +273,8 @@ Time RankDriver::work(Lock& lock, Time until) {
 }
 
 void RankDriver::send_obituary() const {
-  Fd copy(fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0));
-  if (!copy) return;
   Counts counts{};
-  UdpSocket(std::move(copy), config_, kControl, node_.status, counts)
-      .send(Obituary(node_, clock_now()).datagrams());
+  socket_.copy_for(kControl, counts).send(Obituary(node_, clock_now()).datagrams());
 }
 
 void RankDriver::interrupt() {

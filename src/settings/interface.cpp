@@ -61,10 +61,13 @@ int megabits_of(const std::string& name) {
   return ask_driver(name, &link) ? std::max(static_cast<int>(ethtool_cmd_speed(&link)), 0) : 0;
 }
 
-bool is_tunnel(const std::string& name, unsigned flags) {
+std::string driver_of(const std::string& name) {
   ethtool_drvinfo about{};
   about.cmd = ETHTOOL_GDRVINFO;
-  const std::string_view driver = ask_driver(name, &about) ? about.driver : "";
+  return ask_driver(name, &about) ? about.driver : "";
+}
+
+bool is_tunnel(std::string_view driver, unsigned flags) {
   return (flags & (IFF_POINTOPOINT | IFF_NOARP)) != 0 || driver == "tun" || driver == "vxlan" ||
          driver == "geneve";
 }
@@ -114,6 +117,7 @@ Interface describe_device(const std::string& label, unsigned flags) {
   const std::string name = label.substr(0, label.find(':'));  // Of an alias such as eth0:1.
   const auto index = static_cast<int>(::if_nametoindex(name.c_str()));
   const std::set<std::string> hardware = find_hardware(name);
+  const std::string driver = driver_of(name);
   std::error_code ignored;
   return {.name = label,
           .address = {},
@@ -127,7 +131,8 @@ Interface describe_device(const std::string& label, unsigned flags) {
           .has_carrier = (flags & (IFF_RUNNING | kLowerUp)) != 0,
           .is_loopback = (flags & IFF_LOOPBACK) != 0,
           .is_local_bridge = hardware.empty() && fs::exists(sysfs_of(name) / "bridge", ignored),
-          .is_tunnel = is_tunnel(name, flags),
+          .is_tunnel = is_tunnel(driver, flags),
+          .is_dummy = driver == "dummy",
           .has_strict_rp_filter = ipv4_setting(name, "rp_filter") == 1};
 }
 

@@ -21,6 +21,7 @@ struct Interface {
   bool is_loopback = false;      ///< The device, which may have other addresses than 127.0.0.1.
   bool is_local_bridge = false;  ///< It leads only to this machine's containers or guests.
   bool is_tunnel = false;
+  bool is_dummy = false;    ///< It only holds an address, and drops what it is given.
   bool is_passing = false;  ///< The address is temporary or deprecated.
   bool has_default_route = false;
   bool has_strict_rp_filter = false;  ///< It drops what comes from where no route would send.

@@ -117,7 +117,8 @@ std::vector<Interface> find_named(std::vector<Interface> all, const std::string&
     for (const Wish& wish : parse_wishes(wanted)) {
       for (const Interface& each : all) {
         const auto is_alike = [&](const Interface& other) {
-          return other.name == each.name && other.address.is_v6() == each.address.is_v6();
+          return other.address == each.address ||
+                 (other.name == each.name && other.address.is_v6() == each.address.is_v6());
         };
         if (each.address.is_loopback() == is_local && wish.matches(each) &&
             std::ranges::none_of(found, is_alike))
@@ -145,18 +146,18 @@ std::vector<Interface> offer_interfaces(const std::string& wanted, bool spans_ma
 }
 
 int card_towards(const std::vector<Interface>& all, const IpAddress& own, const IpAddress& peer,
-                 bool has_other_rails) {
+                 bool keeps_to_cards) {
   const auto card = std::ranges::find(all, own, &Interface::address);
-  if (card == all.end() || card->is_loopback ||
+  if (card == all.end() || card->is_loopback || card->is_dummy ||
       std::ranges::count(all, peer, &Interface::address) != 0)
     return 0;
+  if (card->is_local_bridge && !card->shares_subnet_with(peer)) return 0;
   const auto is_rival = [&](const Interface& each) {
     return each.index != card->index && each.shares_subnet_with(peer);
   };
+  const bool has_rival = card->shares_subnet_with(peer) && std::ranges::any_of(all, is_rival);
   // With a strict filter the answers would be dropped, unless policy routes already pick the card.
-  const bool steers =
-      card->shares_subnet_with(peer) &&
-      (std::ranges::any_of(all, is_rival) ? !card->has_strict_rp_filter : has_other_rails);
+  const bool steers = has_rival ? !card->has_strict_rp_filter : keeps_to_cards;
   return steers ? card->index : 0;
 }
 

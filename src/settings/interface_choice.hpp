@@ -27,11 +27,11 @@ std::vector<Interface> offer_among(const std::vector<Interface>& all, const std:
                                    bool spans_machines, const IpAddress& route);
 std::vector<Interface> offer_interfaces(const std::string& wanted, bool spans_machines);
 
-/// The index of the card that has the address `own`, if `peer` is on its subnet and Linux might
-/// pick another: one on the same subnet, or among several rails the default route's, once this card
-/// is down. Otherwise 0.
+/// The index of the card that has the address `own`, if datagrams for `peer` must keep to it. They
+/// must if another card is on the same subnet, or if the job `keeps_to_cards`: it has several, or
+/// was told which. Otherwise 0, and the routes decide.
 int card_towards(const std::vector<Interface>& all, const IpAddress& own, const IpAddress& peer,
-                 bool has_other_rails);
+                 bool keeps_to_cards);
 
 /// "eth0 (10.0.0.1), eth1 (10.1.0.1)"
 std::string describe_interfaces(const std::vector<Interface>& interfaces);

@@ -19,8 +19,9 @@ namespace landfall {
 
 inline constexpr const char* kWithProcessMemory = " mem";
 
-/// The descriptors that an engine is started with. The lanes' sockets follow.
-enum EngineFd : int { kSegmentFd = 3, kListenerFd, kControlSocketFd, kFirstLaneSocketFd };
+/// The descriptors that an engine is started with. The sockets are the control thread's and then
+/// the lanes', and each has one for every rail.
+enum EngineFd : int { kSegmentFd = 3, kListenerFd, kFirstSocketFd };
 
 /// In one parcel, so that a rank needs few to be free.
 inline constexpr std::size_t kMostFds = 5;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/fd.hpp"
 #include "base/ip_address.hpp"
 
 namespace landfall {
@@ -19,5 +20,7 @@ struct RailEnd {
 };
 
 using RailEnds = std::array<RailEnd, kMaxRails>;
+/// Those of one thread or rank, which have the same port. Empty beyond the job's rails.
+using RailSockets = std::array<Fd, kMaxRails>;
 
 }  // namespace landfall

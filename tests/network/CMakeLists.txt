@@ -31,8 +31,11 @@ add_network_tests(CLASSES SharedLink Crowd TimeSlices LostProbes StoppedLauncher
                   ChokedPorts LABELS no-sanitizer)
 add_network_tests(FILE test_choice.py CLASSES Unasked Asked Ipv6 DeadRendezvousCard)
 add_network_tests(FILE test_choice.py CLASSES Doctor LABELS no-sanitizer)
-add_network_tests(FILE test_rails.py CLASSES Rails RailsOfRanks OneCard)
-set_property(TEST network.Rails network.RailsOfRanks network.OneCard PROPERTY PROCESSORS 3)
+add_network_tests(FILE test_rails.py CLASSES Rails RailsOfRanks RoutedRail RoutedRailOfIpv6 OneCard)
+add_network_tests(FILE test_cards.py CLASSES OwnCards OwnCardsOfIpv6 TemporaryAddress)
+set_property(TEST network.Rails network.RailsOfRanks network.RoutedRail network.RoutedRailOfIpv6
+                  network.OneCard network.OwnCards network.OwnCardsOfIpv6 network.TemporaryAddress
+             PROPERTY PROCESSORS 3)
 # The others mostly wait, and use less than a core even under the thread sanitizer.
 set_property(TEST network.PathMtu network.Trains network.SharedLink network.Crowd network.TimeSlices
              PROPERTY PROCESSORS 2)

@@ -60,6 +60,53 @@ class RailsOfRanks(Rails):
     FIRST = "[fd00::1]"
 
 
+class RoutedRail(Switches):
+    """The cards named `far` reach each other through a router. The default route takes e2."""
+
+    FAR, FAMILY, EVERY_FAR = "10.9.{}.{}", "-4", "10.9.0.0/16"
+    FIRST = "10.2.0.1"
+
+    def setUp(self):
+        super().setUp()
+        self.add_network(2)
+        self.switch.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1"
+                        " net.ipv6.conf.default.accept_dad=0")
+        for node, host in enumerate(self.hosts):
+            host.plug("far", self.switch, f"r{node}")
+            self.switch.run(f"ip address add {self.FAR.format(node, 1)}{self.PREFIX} dev r{node}")
+            host.run("sysctl -qw net.ipv6.conf.all.keep_addr_on_down=1",
+                     f"ip address add {self.FAR.format(node, 2)}{self.PREFIX} dev far",
+                     f"ip route add default via {self.ADDRESS.format(2, 99)}",
+                     "nft 'table inet t { chain c { type filter hook postrouting priority 0;"
+                     " oifname e2 meta l4proto udp counter; }; }'")
+
+    def lose(self, card):
+        self.start_job(self.hosts, self.FIRST, "--interface e0,far", BLOCK)
+        self.await_rounds()
+        self.hosts[1].run(f"ip link set {card} down")
+        self.await_rounds(20)
+        self.stop_job()
+        for host in self.hosts:
+            self.assertIn("packets 0 ", host.run("nft list ruleset"))
+
+    def test_the_default_route_gets_nothing_of_a_routed_card_that_is_down(self):
+        for node, host in enumerate(self.hosts):
+            host.run(f"ip route add {self.EVERY_FAR} via {self.FAR.format(node, 1)}")
+        self.lose("far")
+
+    def test_a_card_with_only_policy_routes_takes_over(self):
+        for node, host in enumerate(self.hosts):
+            host.run(f"ip route add default via {self.FAR.format(node, 1)} table 9",
+                     f"ip {self.FAMILY} rule add from {self.FAR.format(node, 2)} table 9")
+        self.lose("e0")
+
+
+class RoutedRailOfIpv6(RoutedRail):
+    ADDRESS, PREFIX = "fd0{}::{}", "/64 nodad"
+    FAR, FAMILY, EVERY_FAR = "fd09:{}::{}", "-6", "fd09::/16"
+    FIRST = "[fd02::1]"
+
+
 class OneCard(Switches):
     def test_a_dead_path_is_left_for_another_source_port(self):
         self.start_job(self.hosts, self.FIRST, "--port 9000", BLOCK)

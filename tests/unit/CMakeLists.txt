@@ -17,3 +17,4 @@ target_link_libraries(unit_tests PRIVATE landfall_lane landfall_runtime GTest::g
 target_sources(unit_tests PRIVATE networks_test.cpp number_test.cpp)
 gtest_discover_tests(unit_tests TEST_PREFIX unit. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 300)
+target_sources(unit_tests PRIVATE arrival_clock_test.cpp)

@@ -53,7 +53,8 @@ class ControlArrival : public testing::Test {
 
   std::unique_ptr<EngineConfig> config_ = std::make_unique<EngineConfig>();
   std::unique_ptr<NodeStatus> status_ = std::make_unique<NodeStatus>();
-  UdpSocket socket_{open(), *config_, kControl, *status_, status_->threads[kControl].counts};
+  UdpSocket socket_{RailSockets{open()}, *config_, kControl, *status_,
+                    status_->threads[kControl].counts};
 };
 
 TEST_F(ControlArrival, IsNotPutOffByAPauseBeforeThePass) {

@@ -53,7 +53,8 @@ class RefusingKernel : public testing::Test {
     config_->offload = offload;
     config_->addresses[0].ports[0] = bound.port;
     config_->ends[0][0].ip = IpAddress::loopback();
-    socket_ = std::make_unique<UdpSocket>(std::move(bound.socket), *config_, 0, *status_, counts_);
+    socket_ = std::make_unique<UdpSocket>(RailSockets{std::move(bound.socket)}, *config_, 0,
+                                          *status_, counts_);
   }
 
   void send(std::size_t count) {
@@ -132,7 +133,7 @@ TEST_F(RefusingKernel, TakesALinkDownWithoutARouteButNotWithAFullQueue) {
 
 TEST_F(RefusingKernel, KeepsHalfOfAllDescriptorsFromSpareFlows) {
   config_->ends[0][0].ip = IpAddress::loopback();
-  SourcePorts ports(bind_udp(IpAddress::loopback()).socket, *config_);
+  SourcePorts ports({bind_udp(IpAddress::loopback()).socket}, *config_);
   const int spare = ports.of({0, 1});
   EXPECT_NE(spare, ports.listening());
   rlimit usual{};

@@ -56,8 +56,8 @@ class SocketBesideDeadPeer : public testing::Test {
   std::unique_ptr<EngineConfig> config_ = std::make_unique<EngineConfig>();
   std::unique_ptr<NodeStatus> status_ = std::make_unique<NodeStatus>();
   Counts counts_{};
-  UdpSocket self_{open(kSelf), *config_, 0, *status_, counts_};
-  UdpSocket alive_{open(kAlive), *config_, 0, *status_, counts_};
+  UdpSocket self_{RailSockets{open(kSelf)}, *config_, 0, *status_, counts_};
+  UdpSocket alive_{RailSockets{open(kAlive)}, *config_, 0, *status_, counts_};
   Fd dead_ = open(kDead);
 };
 

@@ -15,6 +15,7 @@
 #include <asio/write.hpp>
 #include <functional>
 
+#include "base/bound_socket.hpp"
 #include "base/clock.hpp"
 #include "base/limit_hint.hpp"
 #include "base/log.hpp"
@@ -176,6 +177,8 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
     if (plain().open(targets_[index].protocol(), error)) return on_dialed(index, error);
     keep_from_ranks(plain());
     use_small_segments(plain(), targets_[index].address().is_v6());
+    // A temporary address expires. The job's data would take it too, as the one that reached here.
+    if (targets_[index].address().is_v6()) prefer_permanent_address(plain().native_handle());
     // No authority is trusted, so a listener that shows a certificate in place of the key fails.
     tls_.set_verify_mode(asio::ssl::verify_peer);
     // A caller's port may be one that a listener is about to ask for.

@@ -1,23 +1,31 @@
 #include "transport/udp/source_ports.hpp"
 
+#include <fcntl.h>
 #include <net/if.h>
+#include <sys/epoll.h>
 #include <sys/resource.h>
+
+#include <algorithm>
 
 namespace landfall {
 namespace {
 
 /// After a socket could not be opened.
 constexpr int kSendsBetweenTries = 256;
+constexpr std::uint16_t kDiscardPort = 9;
 
 int set(const Fd& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value);
 }
 
-/// Empty if that fails.
-Fd bind_any_port(const IpAddress& ip) {
-  Fd bound(socket(ip.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const SocketAddress address(ip, 0);
-  return bound && bind(bound.get(), address.get(), address.size()) == 0 ? std::move(bound) : Fd();
+/// Empty if that fails. It shares a port that is given. A `card` of 0 means any.
+Fd bind_sender(const SocketAddress& address, int card) {
+  Fd bound(socket(address.ip().family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const bool is_bound = bound &&
+                        (card == 0 || set(bound, SOL_SOCKET, SO_BINDTOIFINDEX, card) == 0) &&
+                        (address.port() == 0 || set(bound, SOL_SOCKET, SO_REUSEPORT, 1) == 0) &&
+                        bind(bound.get(), address.get(), address.size()) == 0;
+  return is_bound ? std::move(bound) : Fd();
 }
 
 }  // namespace
@@ -28,10 +36,45 @@ IpOptions IpOptions::of(const IpAddress& address) {
   return {IPPROTO_IP, IP_MTU_DISCOVER, IP_RECVERR, IP_UNICAST_IF, IP_MTU};
 }
 
-SourcePorts::SourcePorts(Fd listening, const EngineConfig& config)
-    : config_(config), ip_(IpOptions::of(config.ends[config.node][0].ip)) {
-  checked(prepare(listening), "forbid IP fragments and ask for ICMP errors");
-  rails_[0] = std::move(listening);
+SourcePorts::SourcePorts(const EngineConfig& config)
+    : config_(config), ip_(IpOptions::of(own_ip(0))) {
+  for (int rail = 0; rail < rails(); ++rail) {
+    for (int node = 0; node < config.job.nodes; ++node)
+      rails_[rail].card = std::max(rails_[rail].card, config.ends[node][rail].card);
+  }
+}
+
+SourcePorts::SourcePorts(RailSockets listening, const EngineConfig& config) : SourcePorts(config) {
+  if (rails() > 1) all_listening_ = Fd(checked(epoll_create1(EPOLL_CLOEXEC), "watch the rails"));
+  for (int rail = 0; rail < rails(); ++rail) {
+    OfRail& own = rails_[rail];
+    own.listening = std::move(listening[rail]);
+    checked(prepare(own.listening), "forbid IP fragments and ask for ICMP errors");
+    // Before Linux 5.7 only root may, and the card stays a hint for others.
+    if (must_bind_to_card(rail)) own.on_card = open_on_card(rail, own.card);
+    if (!all_listening_) continue;
+    epoll_event readable{.events = EPOLLIN, .data = {}};
+    checked(epoll_ctl(all_listening_.get(), EPOLL_CTL_ADD, own.listening.get(), &readable),
+            "watch a rail");
+  }
+}
+
+SourcePorts SourcePorts::copy() const {
+  SourcePorts other(config_);
+  for (int rail = 0; rail < rails(); ++rail) {
+    other.rails_[rail].listening = Fd(fcntl(rails_[rail].first_flow(), F_DUPFD_CLOEXEC, 0));
+    other.find_card(rail);
+  }
+  return other;
+}
+
+/// A node on this machine whose address is another card's could not be reached.
+bool SourcePorts::must_bind_to_card(int rail) const {
+  const auto takes_card = [&](const RailEnds& ends) {
+    return ends[rail].card != 0 || ends[rail].ip == own_ip(rail);
+  };
+  return own_ip(rail).is_v6() && rails_[rail].card != 0 &&
+         std::ranges::all_of(std::span(config_.ends).first(config_.job.nodes), takes_card);
 }
 
 int SourcePorts::prepare(const Fd& socket) const {
@@ -42,40 +85,70 @@ int SourcePorts::prepare(const Fd& socket) const {
   return set(socket, ip_.level, ip_.receive_errors, 1);
 }
 
+bool SourcePorts::prepare_to_send(const Fd& socket) const {
+  int buffer = 0;
+  socklen_t size = sizeof buffer;
+  // The kernel reports twice what was asked for.
+  return socket && prepare(socket) == 0 &&
+         getsockopt(listening(), SOL_SOCKET, SO_SNDBUF, &buffer, &size) == 0 &&
+         set(socket, SOL_SOCKET, SO_SNDBUF, buffer / 2) == 0;
+}
+
 int SourcePorts::of(Route route) {
-  // A firewall may pass no other source port than the one that the user has named.
-  Fd& socket =
-      route.flow != 0 ? spares_[route.flow - 1] : rails_[config_.has_fixed_ports ? 0 : route.rail];
+  OfRail& own = rails_[route.rail];
+  if (route.flow == 0) return own.first_flow();
+  Fd& socket = own.spares[route.flow - 1];
   if (!socket && --sends_until_try_ < 0) {
-    socket = open();
+    socket = open_spare(route.rail);
     sends_until_try_ = socket ? 0 : kSendsBetweenTries;
   }
-  return socket ? socket.get() : listening();
+  return socket ? socket.get() : own.first_flow();
 }
 
 void SourcePorts::find_card(int rail) {
-  new_cards_[rail] = static_cast<int>(if_nametoindex(config_.ends[config_.node][rail].name.data()));
+  OfRail& own = rails_[rail];
+  const auto card = static_cast<int>(if_nametoindex(config_.ends[config_.node][rail].name.data()));
+  if (card == 0 || card == own.card) return;
+  if (own.on_card) {
+    const Fd renewed = open_on_card(rail, card);
+    if (!renewed) return;  // The card has yet to get its address back.
+    dup3(renewed.get(), own.on_card.get(), O_CLOEXEC);
+    own.spares = {};
+  }
+  own.card = card;
 }
 
-Fd SourcePorts::open() const {
-  const IpAddress& own = config_.ends[config_.node][0].ip;
-  Fd opened = bind_any_port(config_.job.rails > 1 ? own.wildcard() : own);
+/// A firewall may pass no other source port than the one that the user has named.
+Fd SourcePorts::open_on_card(int rail, int card) const {
+  const Fd& shared = rails_[rail].listening;
+  SocketAddress address;
+  socklen_t size = sizeof address;
+  // After release() it is of another family.
+  if (getsockname(shared.get(), address.get(), &size) != 0 || address.ip() != own_ip(rail))
+    return {};
+  set(shared, SOL_SOCKET, SO_REUSEPORT, 1);
+  Fd opened = bind_sender(address, card);
+  // Once it is connected it can still send anywhere, but takes no arrivals from the one that
+  // listens.
+  const SocketAddress nowhere(own_ip(rail), htons(kDiscardPort));
+  const bool is_ready =
+      prepare_to_send(opened) && connect(opened.get(), nowhere.get(), nowhere.size()) == 0;
+  return is_ready ? std::move(opened) : Fd();
+}
+
+Fd SourcePorts::open_spare(int rail) const {
+  Fd opened = bind_sender({own_ip(rail), 0}, rails_[rail].on_card ? rails_[rail].card : 0);
   // The upper half of the descriptors is left to what cannot do without them.
   rlimit files{};
   if (getrlimit(RLIMIT_NOFILE, &files) != 0 || std::cmp_greater(opened.get(), files.rlim_cur / 2))
     return {};
-  int buffer = 0;
-  socklen_t size = sizeof buffer;
-  // The kernel reports twice what was asked for.
-  const bool is_ready = opened && prepare(opened) == 0 &&
-                        getsockopt(listening(), SOL_SOCKET, SO_SNDBUF, &buffer, &size) == 0 &&
-                        set(opened, SOL_SOCKET, SO_SNDBUF, buffer / 2) == 0;
-  return is_ready ? std::move(opened) : Fd();
+  return prepare_to_send(opened) ? std::move(opened) : Fd();
 }
 
 std::optional<int> SourcePorts::route_mtu(int node, int rail) const {
   const RailEnd& end = config_.ends[node][rail];
-  const Fd asker = bind_any_port(config_.ends[config_.node][rail].ip);
+  const bool binds_card = static_cast<bool>(rails_[rail].on_card);
+  const Fd asker = bind_sender({own_ip(rail), 0}, binds_card ? card(node, rail) : 0);
   const SocketAddress target(end.ip, 0);
   int mtu = 0;
   socklen_t size = sizeof mtu;
@@ -85,6 +158,23 @@ std::optional<int> SourcePorts::route_mtu(int node, int rail) const {
       connect(asker.get(), target.get(), target.size()) == 0 &&
       getsockopt(asker.get(), ip_.level, ip_.mtu, &mtu, &size) == 0;
   return known ? std::optional(mtu) : std::nullopt;
+}
+
+void SourcePorts::release() {
+  const Fd unbound(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  for (const OfRail& own : rails_) {
+    for (const Fd* each : {&own.listening, &own.on_card}) {
+      if (*each) dup3(unbound.get(), each->get(), O_CLOEXEC);
+    }
+  }
+}
+
+void SourcePorts::close_in_child() const {
+  for (const OfRail& own : rails_) {
+    for (const Fd* each : {&own.listening, &own.on_card}) {
+      if (*each) close(each->get());
+    }
+  }
 }
 
 }  // namespace landfall

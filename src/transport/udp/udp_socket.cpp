@@ -88,31 +88,34 @@ std::size_t write_source(char* at, const IpAddress& source, int card) {
                        in6_pktinfo{source.v6(), static_cast<unsigned>(card)});
 }
 
-/// Up to now, or to `until` if that is set.
-Duration time_in_socket(msghdr& message, Time until) {
-  const auto arrived = control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
-  if (!arrived) return {};
-  const Duration waited = std::chrono::system_clock::now().time_since_epoch() -
-                          std::chrono::seconds(arrived->tv_sec) - Duration(arrived->tv_nsec);
-  return std::max(waited, Duration{}) - (until == Time{} ? Duration{} : clock_now() - until);
+Duration since_epoch(timespec stamp) {
+  return std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec);
 }
+
+Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
 
 }  // namespace
 
-UdpSocket::UdpSocket(Fd socket, const EngineConfig& config, int thread, NodeStatus& status,
+UdpSocket::UdpSocket(SourcePorts ports, const EngineConfig& config, int thread, NodeStatus& status,
                      Counts& counts)
-    : ports_(std::move(socket), config),
+    : ports_(std::move(ports)),
       config_(config),
       thread_(thread),
       status_(status),
       mtus_(status.paths, config.job),
       counts_(counts),
+      clock_{clock_now(), wall_clock()},
       rooms_(std::make_unique_for_overwrite<TrainRoom[]>(kInlets)),
       inlets_(std::make_unique_for_overwrite<Inlet[]>(kInlets)),
-      arrivals_(kInlets) {
+      arrivals_(kInlets) {}
+
+UdpSocket::UdpSocket(RailSockets sockets, const EngineConfig& config, int thread,
+                     NodeStatus& status, Counts& counts)
+    : UdpSocket(SourcePorts(std::move(sockets), config), config, thread, status, counts) {
   const auto turn_on = [&](int level, int option, const char* action) {
     const int on = 1;
-    checked(setsockopt(fd(), level, option, &on, sizeof on), action);
+    for (int rail = 0; rail < ports_.rails(); ++rail)
+      checked(setsockopt(ports_.listening(rail), level, option, &on, sizeof on), action);
   };
   if (config.offload) turn_on(SOL_UDP, UDP_GRO, "set UDP_GRO, which --offload off does without");
   turn_on(SOL_SOCKET, SO_TIMESTAMPNS, "set SO_TIMESTAMPNS");
@@ -286,33 +289,50 @@ bool UdpSocket::on_misfit(const Train& train, int error, Time now) {
   return true;
 }
 
-std::span<const UdpSocket::Received> UdpSocket::receive(Time pass_began) {
+std::size_t UdpSocket::read_trains() {
   for (std::size_t i = 0; i < kInlets; ++i) {
     Inlet& inlet = inlets_[i];
     inlet.part = {rooms_[i].bytes.data(), rooms_[i].bytes.size()};
     arrivals_[i].msg_hdr = {nullptr, 0, &inlet.part, 1, inlet.control.data(), inlet.control.size(),
                             0};
   }
-  int count = 0;
-  do {
-    count = recvmmsg(fd(), arrivals_.data(), kInlets, MSG_DONTWAIT, nullptr);
-  } while (count < 0 && errno != EAGAIN && read_icmp_errors(fd()));
+  std::size_t count = 0;
+  for (int left = ports_.rails(); left > 0 && count < kInlets; --left) {
+    const int source = ports_.listening(next_rail_);
+    next_rail_ = (next_rail_ + 1) % ports_.rails();
+    int more = 0;
+    do {
+      more = recvmmsg(source, &arrivals_[count], kInlets - count, MSG_DONTWAIT, nullptr);
+    } while (more < 0 && errno != EAGAIN && read_icmp_errors(source));
+    count += std::max(more, 0);
+  }
+  return count;
+}
+
+std::span<const UdpSocket::Received> UdpSocket::receive(Time pass_began) {
+  const std::size_t count = read_trains();
   may_have_more_ = count == kInlets;
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();
   received_.clear();
   const bool is_timed = config_.job.rails > 1 && thread_ != kControl && pass_began != Time{};
-  for (int i = 0; i < count; ++i) {
+  if (count == 0) return {};
+  const Time now = clock_now();
+  clock_.set(now, wall_clock());
+  for (std::size_t i = 0; i < count; ++i) {
     Bytes train = Bytes(rooms_[i].bytes).first(arrivals_[i].msg_len);
     msghdr& message = arrivals_[i].msg_hdr;
     const std::size_t segment =
         control_value<int>(message, SOL_UDP, UDP_GRO).value_or(train.size());
-    const Duration waited = time_in_socket(message, is_timed ? pass_began : Time{});
+    const auto stamp = control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
+    const Duration waited =
+        stamp ? (is_timed ? pass_began : now) - clock_.date(since_epoch(*stamp)) : Duration{};
     do {
       received_.push_back({train.first(std::min(segment, train.size())), waited});
       train = train.subspan(received_.back().bytes.size());
     } while (!train.empty());
   }
+  if (!may_have_more_) clock_.on_empty_socket();
   return received_;
 }
 

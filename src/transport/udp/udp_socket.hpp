@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "transport/udp/arrival_clock.hpp"
 #include "transport/udp/egress.hpp"
 #include "transport/udp/source_ports.hpp"
 
@@ -26,9 +27,17 @@ class UdpSocket {
     int error;
   };
 
-  UdpSocket(Fd socket, const EngineConfig& config, int thread, NodeStatus& status, Counts& counts);
+  UdpSocket(RailSockets sockets, const EngineConfig& config, int thread, NodeStatus& status,
+            Counts& counts);
+  /// Only to send from, to the peers of `thread`. Another thread may be using this one.
+  UdpSocket copy_for(int thread, Counts& counts) const {
+    return {ports_.copy(), config_, thread, status_, counts};
+  }
 
-  int fd() const { return ports_.listening(); }
+  /// To wait on for arrivals.
+  int fd() const { return ports_.any_listening(); }
+  void release_port() { ports_.release(); }
+  void close_in_child() const { ports_.close_in_child(); }
 
   /// What the kernel refuses is lost, as on any network, and the protocol sends it again. The
   /// error is noted on its Link.
@@ -65,6 +74,11 @@ class UdpSocket {
     iovec part;
   };
 
+  UdpSocket(SourcePorts ports, const EngineConfig& config, int thread, NodeStatus& status,
+            Counts& counts);
+
+  /// Fills `arrivals_` from the rails in turn, and returns how many.
+  std::size_t read_trains();
   void forget_trains();
   void add_train(std::span<const Outgoing> datagrams);
   void send_trains(Route route);
@@ -83,6 +97,8 @@ class UdpSocket {
   NodeStatus& status_;
   MtuSearch mtus_;
   Counts& counts_;
+  ArrivalClock clock_;
+  int next_rail_ = 0;  ///< To read.
   bool may_have_more_ = false;
   std::size_t longest_train_ = kTrainDatagrams;
 
