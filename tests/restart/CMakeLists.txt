@@ -187,6 +187,9 @@ set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
 add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn OldHolders Lenders
                   EarlierHolders Finishers ReplacedPairs Rivals Hosts)
 add_restart_tests(shutdowns Holders Pairs Members Rolling Followers Links Heirs)
+add_restart_tests(room BusyHeirs SoleHeirs Survivors)
+set_tests_properties(restart.room.BusyHeirs restart.room.SoleHeirs restart.room.Survivors
+                     PROPERTIES LABELS no-sanitizer)
 add_restart_tests(pace Moves FailedMoves Stalls)
 set_tests_properties(restart.pace.Moves restart.pace.FailedMoves PROPERTIES LABELS no-sanitizer)
 add_restart_tests(followers Lines Losses StandIns Racks Pairs Outages Endings Twins Proxies)
