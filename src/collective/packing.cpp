@@ -37,12 +37,12 @@ Box take_box(const Section& section, Extent first_element, std::uint64_t& at) {
   Box box(first_element);
   const std::uint64_t left = section.first + section.count - at;
   std::uint64_t elements = 1;
-  for (auto each = dimensions.rbegin(); each != dimensions.rend(); ++each) {
-    const std::uint64_t count =
-        std::min(each->extent - at / elements % each->extent, left / elements);
-    box.repeat(count, each->stride);
+  for (std::size_t d = dimensions.size(); d-- > 0;) {
+    const auto [extent, stride] = dimensions[d];
+    const std::uint64_t count = std::min(extent - at / elements % extent, left / elements);
+    box.repeat(count, stride);
     elements *= count;
-    if (count != each->extent) break;
+    if (count != extent) break;
   }
   at += elements;
   return box;

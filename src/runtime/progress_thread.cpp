@@ -47,7 +47,7 @@ void ProgressThread::start(std::thread& thread, void (ProgressThread::*body)()) 
     (this->*body)();
     // After a failure the process may exit with no stop(), which ThreadSanitizer calls a leak.
     const std::scoped_lock ending(mutex_);
-    if (!stopping_) thread.detach();
+    if (!stopping_ && failure()) thread.detach();
   });
 }
 
