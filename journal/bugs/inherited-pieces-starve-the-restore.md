@@ -4,12 +4,12 @@
 
 **How it showed.** A spare took the pieces of three leavers. Every restore then gave `out_of_memory`.
 
-**Cause.** The ledger kept whatever it was sent.
+**Cause.** The ledger kept whatever it was sent. And the restore copied all pieces that other ranks lacked at once, and kept that memory.
 
-**Fix.** It keeps one copy of a piece, and frees the others.
+**Fix.** It keeps one copy of a piece, and frees the others. A rank passes on one piece at a time, and then frees the copy.
 
 **Not mended.** An heir cannot know how much memory the program needs. One that takes the pieces of many nodes may still leave too little.
 
-**Cost.** If that one copy is damaged before the restore, no other stands in.
+**Cost.** If that one copy is damaged before the restore, no other stands in. A restore takes one round for each piece that one rank has to pass on.
 
 **Test.** `restart.room.SoleHeirs`.

@@ -284,14 +284,13 @@ std::optional<Offer> Checkpoints::agree_on_offer() {
   catch_up();
   attempt([&] { offer = find_offer(); });
   agree(offer ? std::optional(offer->step) : std::nullopt);
-  if (!disk_) return offer;
   if (offer) {
-    disk_->open(DiskCopies::Purpose::resume_from_memory);
+    if (disk_) disk_->open(DiskCopies::Purpose::resume_from_memory);
     return offer;
   }
   if (holder_.has_lost_checkpoint())
     loss_ = "the last checkpoint is lost with the launchers that held it";
-  offer = disk_->load();
+  if (disk_) offer = disk_->load();
   if (!offer && !loss_.empty()) give_up();
   if (!offer) return offer;
   // The restore makes it the launchers' checkpoint, which they keep under this Job's name.
@@ -318,40 +317,29 @@ void Checkpoints::give_up() const {
 bool Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
                                 std::optional<HeldPiece>& own) {
   if (std::ranges::count(is_missing, 1) == 0) return true;
-  const Team& world = job_.world();
-  // Those that this rank can supply wait in the area that its wards' pieces may fill later.
-  Area& staging = spare().kept;
-  std::vector<CheckpointPiece> supplies(job_.size());
+  std::map<std::int64_t, HeldPiece> supplies;
   std::vector<std::int32_t> supplier(job_.size(), -1);
   attempt([&] {
-    std::map<std::int64_t, HeldPiece> wanted;
-    std::uint64_t total = 0;
     for (const HeldPiece& held : offer.pieces) {
       const std::int64_t rank = held.piece.rank;
-      if (is_missing[rank] == 0 || wanted.contains(rank) || !is_intact(held, check_)) continue;
-      wanted[rank] = held;
-      total += held.piece.bytes;
-    }
-    staging.resize(total);
-    for (const auto& [rank, held] : wanted) {
-      const CheckpointPiece& piece = held.piece;
-      total -= piece.bytes;
-      copy_piece(held, staging.bytes().subspan(total, piece.bytes), check_);
-      supplies[piece.rank] = {piece.rank, piece.bytes, piece.checksum, total};
-      supplier[piece.rank] = job_.rank();
+      if (is_missing[rank] == 0 || supplies.contains(rank) || !is_intact(held, check_)) continue;
+      supplies[rank] = held;
+      supplier[rank] = job_.rank();
     }
   });
   agree(offer.step);
   take_maxima(job_, supplier);
 
+  // An heir may have the pieces of many nodes, and no memory for a copy of all.
+  std::vector<std::map<int, int>> rounds;
+  std::vector<std::size_t> turns(job_.size());
   std::vector<int> lost;
-  Counts to(job_.size());
-  Counts from(job_.size());
-  Counts offsets(job_.size());
   for (int rank = 0; rank < job_.size(); ++rank) {
     if (is_missing[rank] != 0 && supplier[rank] < 0) lost.push_back(rank);
-    if (supplier[rank] == job_.rank()) to[rank] = 1;
-    offsets[rank] = rank;
+    if (supplier[rank] < 0) continue;
+    const std::size_t turn = turns[supplier[rank]]++;
+    if (turn == rounds.size()) rounds.emplace_back();
+    rounds[turn][rank] = supplier[rank];
   }
   if (!lost.empty()) {
     loss_ = fmt::format("the checkpoint of step {} is lost: no intact copy is left for {}",
@@ -360,23 +348,46 @@ bool Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
     if (!disk_ || confirmed_ || disk_->has_loaded()) give_up();
     return false;
   }
-  const int source = supplier[job_.rank()];
-  if (source >= 0) from[source] = 1;
+  for (const std::map<int, int>& suppliers : rounds)
+    pass_pieces(offer.step, suppliers, supplies, own);
+  spare().kept.free();
+  return true;
+}
+
+void Checkpoints::pass_pieces(std::uint64_t step, const std::map<int, int>& suppliers,
+                              const std::map<std::int64_t, HeldPiece>& supplies,
+                              std::optional<HeldPiece>& own) {
+  Counts to(job_.size());
+  Counts from(job_.size());
+  std::optional<HeldPiece> supply;
+  for (const auto& [rank, supplier] : suppliers) {
+    if (rank == job_.rank()) from[supplier] = 1;
+    if (supplier != job_.rank()) continue;
+    to[rank] = 1;
+    supply = supplies.at(rank);
+  }
+  const bool receives = suppliers.contains(job_.rank());
+  const CheckpointPiece sent = supply ? supply->piece : CheckpointPiece{};
   CheckpointPiece mine;
+  const Team& world = job_.world();
   exchange([&] {
-    world.alltoallv(supplies, {to, offsets}, std::span(&mine, source < 0 ? 0 : 1), {from});
+    world.alltoallv(std::span(&sent, supply ? 1 : 0), {to}, std::span(&mine, receives ? 1 : 0),
+                    {from});
   });
 
-  if (source >= 0) from[source] = mine.bytes;
-  for (int rank = 0; rank < job_.size(); ++rank) {
-    to[rank] *= supplies[rank].bytes;
-    offsets[rank] = supplies[rank].offset;
-  }
-  attempt([&] { spare().own.resize(mine.bytes); });
-  agree(offer.step);
-  exchange([&] { world.alltoallv(staging.bytes(), {to, offsets}, spare().own.bytes(), {from}); });
-  if (source >= 0) own = place(mine, spare().own);
-  return true;
+  Area& staging = spare().kept;
+  attempt([&] {
+    staging.resize(sent.bytes);
+    if (supply) copy_piece(*supply, staging.bytes(), check_);
+    if (receives) spare().own.resize(mine.bytes);
+  });
+  agree(step);
+  for (std::uint64_t& count : to) count *= sent.bytes;
+  for (std::uint64_t& count : from) count *= mine.bytes;
+  exchange([&] {
+    world.alltoallv(staging.bytes(), {to}, spare().own.bytes().first(mine.bytes), {from});
+  });
+  if (receives) own = place(mine, spare().own);
 }
 
 void Checkpoints::exchange(const std::function<void()>& collective) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "checkpoint/area.hpp"
@@ -58,6 +59,10 @@ class Checkpoints {
   /// none, it sets `loss_` and returns false.
   bool fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
                      std::optional<HeldPiece>& own);
+  /// Each rank sends one piece at most. Both maps go by the rank that lacks the piece.
+  void pass_pieces(std::uint64_t step, const std::map<int, int>& suppliers,
+                   const std::map<std::int64_t, HeldPiece>& supplies,
+                   std::optional<HeldPiece>& own);
   /// Describes `own` to its keeper, and returns what `wards` describe.
   std::vector<CheckpointPiece> announce(std::optional<CheckpointPiece> own,
                                         const std::vector<int>& wards);

@@ -70,6 +70,8 @@ class SoleHeirs(RoomTest):
         for machine in members:
             self.throttle(machine, "10gbit")
             self.boot(machine, *self.line)
+        self.await_text("restored 1 whole", self.NODES)
+        wait_for(lambda: sum(self.held(3).values()) < 2.5 * PIECE, "what it passed on to be freed")
         self.all_restore()
 
 
