@@ -100,6 +100,11 @@ class LaunchTest(unittest.TestCase):
         self.started = []
         self.port, claim = reserve_ports()
         self.addCleanup(claim.close)
+        # Tests reuse run ids, and an earlier one may have had its launchers killed on these ports.
+        for port in range(self.port, self.port + PORTS_OF_A_TEST):
+            for record in Path("/dev/shm").glob(f"landfall-vote-{os.geteuid()}-{port}-*"):
+                with contextlib.suppress(OSError):
+                    record.unlink()
 
     def tearDown(self):
         left = {pid: status_of(pid, "Name") for pid in self.processes()}
