@@ -21,6 +21,7 @@
 
 #include "base/program_threads.hpp"
 #include "base/quiet_thread.hpp"
+#include "bootstrap/launcher_ending.hpp"
 #include "streams.hpp"
 
 namespace landfall::shmem {
@@ -207,7 +208,10 @@ void join(const HeapRequest& heap) {
   initialized = true;
 }
 
-void start_watcher() { runtime->watcher = start_quiet_thread(watch); }
+void start_watcher() {
+  runtime->watcher = start_quiet_thread(watch);
+  detail::promise_own_ending();
+}
 
 void leave() {
   {

@@ -45,6 +45,8 @@ void detail::count_in_exit_status(const Error& error) noexcept try {
   // The same holds without memory.
 }
 
+void detail::promise_own_ending() { tell_launcher(kEndsItselfRequest); }
+
 bool launcher_has_told_to_end() {
   const auto link = find_link();
   return link && AnswerBoard(link->board).tells_to_end();

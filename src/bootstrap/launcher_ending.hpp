@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bootstrap/fields.hpp"
+#include "landfall/error.hpp"
 
 // What `landfall run` and its ranks tell each other about the end of a run.
 
@@ -19,6 +20,8 @@ inline constexpr const char* kExitsWellRequest = "exits well";
 inline constexpr const char* kHasFinishedRequest = "has finished";
 /// Fields: kind, rank, the error that has ended a Job with a Bootstrap of the program's own.
 inline constexpr const char* kOwnReportRequest = "own report";
+/// Fields: kind, rank. As in detail::promise_own_ending.
+inline constexpr const char* kEndsItselfRequest = "ends itself";
 
 /// Puts the kind and this rank before the arguments.
 std::string pack_request(const char* kind, Fields arguments);
@@ -30,5 +33,11 @@ bool launcher_has_told_to_end();
 
 /// For a rank's script. Throws Error unless `landfall run` has started it, and answers.
 bool has_last_program_finished();
+
+namespace detail {
+/// For OpenSHMEM. Until this rank calls leave, a thread of its own ends it after a failure, even
+/// within MPI, and its Bootstrap says whether that was one.
+LANDFALL_API void promise_own_ending();
+}  // namespace detail
 
 }  // namespace landfall

@@ -151,6 +151,8 @@ bool GatherService::follow_ending(int rank, const Fields& request, const Fd& att
     outcome_.note_program_success(rank);
   } else if (is_message(request, kOwnReportRequest, 2)) {
     outcome_.note_own_report(rank, request[2]);
+  } else if (is_message(request, kEndsItselfRequest, 1)) {
+    outcome_.note_own_ending(rank);
   } else if (is_message(request, kHasFinishedRequest, 1)) {
     send_packet(attached.get(), outcome_.has_program_finished(rank) ? "1" : "0");
   } else {

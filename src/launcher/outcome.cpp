@@ -41,12 +41,14 @@ bool Outcome::has_joined_a_job() const {
 
 void Outcome::note_next_program(int rank) {
   program_ends_.erase(rank);
+  end_themselves_.erase(rank);
   note_program_success(rank);
 }
 
 void Outcome::note_job_end(int rank, RunEnd end, bool may_rerun) {
   may_rerun_ = may_rerun;
   leaving_.insert(rank);
+  end_themselves_.erase(rank);
   program_ends_[rank] = std::max(program_ends_[rank], end);
   // The ranks know better whether a signal came before they began to leave.
   told_to_end_.erase(rank);

@@ -50,6 +50,8 @@ class Outcome {
   /// The rank has called MPI_Init.
   void note_mpi_init(int rank) { in_mpi_.insert(rank); }
   void note_mpi_finalize(int rank);
+  /// As in detail::promise_own_ending.
+  void note_own_ending(int rank) { end_themselves_.insert(rank); }
   void note_mpi_abort(int rank, int status);
   /// Returns whether the rank has called MPI_Abort since this was last asked.
   bool take_mpi_abort(int rank) { return aborting_.erase(rank) != 0; }
@@ -98,7 +100,10 @@ class Outcome {
   bool has_joined_a_job() const;
   bool is_in_a_job(int rank) const;
   bool has_left(int rank) const { return have_left_.contains(rank); }
-  bool is_in_mpi(int rank) const { return in_mpi_.contains(rank); }
+  /// Whether it has yet to finalize MPI, and only the launcher can end it there.
+  bool is_in_mpi(int rank) const {
+    return in_mpi_.contains(rank) && !end_themselves_.contains(rank);
+  }
   /// Whether a rank here has seen its job fail. The others then do at about the same time.
   bool has_report() const { return !have_reported_.empty(); }
   bool failed() const { return !cause_.empty(); }
@@ -148,6 +153,7 @@ class Outcome {
   std::set<int> may_spoil_mark_;  ///< Ranks whose programs are not known to have succeeded.
   std::set<int> in_mpi_;
   std::set<int> left_within_mpi_;
+  std::set<int> end_themselves_;
   std::set<int> aborting_;
   std::map<std::pair<int, Witness>, Tally> tallies_;  ///< By rank.
   std::vector<int> stragglers_;

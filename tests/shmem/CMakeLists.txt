@@ -226,6 +226,13 @@ set(mpirun ${in_own_tmpdir} env OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_
   OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo
   OMPI_MCA_rmaps_base_oversubscribe=1 ${MPIEXEC_EXECUTABLE} -n 3)
 shmem_test(after_mpi_init 0 "^" ${mpirun} $<TARGET_FILE:shmem_after_mpi>)
+add_executable(shmem_exit_within_mpi exit_within_mpi.c)
+target_link_libraries(shmem_exit_within_mpi PRIVATE landfall_shmem MPI::MPI_C)
+foreach(status 0 3)
+  shmem_test(global_exit_${status}_within_mpi ${status} "the result of PE 1" ${run} --
+             env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader $<TARGET_FILE:shmem_exit_within_mpi> ${status})
+  set_tests_properties(shmem.global_exit_${status}_within_mpi PROPERTIES LABELS no-sanitizer)
+endforeach()
 find_program(MPICH_LAUNCHER mpiexec.mpich)
 if(MPICH_LAUNCHER)
   shmem_test(global_exit_under_mpiexec 7 "an exit handler ran"
