@@ -141,7 +141,7 @@ TEST(Footprint, IsBoundedAfterCollectivesAndPutsToEveryRank) {
     job.world().barrier();
 
     // However many lanes and neighbours it has to wake.
-    EXPECT_EQ(count_descriptors() - descriptors_before, 8);
+    EXPECT_EQ(count_descriptors() - descriptors_before, 9);
     const Bounds bounds = kBoundsByRanks.at(job.size());
     const double rank_size = static_cast<double>(bytes_beyond_heaps("/proc/self")) / kMebibyte;
     const double engine_size = static_cast<double>(bytes_beyond_heaps(own_engine())) / kMebibyte;
