@@ -69,9 +69,9 @@ void VoteLedger::read_logs(const std::function<void(const VoteMessage&)>& on_dec
 
 void VoteLedger::read_log(VoteLog& log, std::size_t local, std::vector<Unshown>& unshown,
                           const std::function<void(const VoteMessage&)>& on_decision) {
-  records_.clear();
-  log.drain([&](std::byte byte) { records_.push_back(byte); });
-  for (Bytes rest = records_; const std::optional<Record> kind = take<Record>(rest);) {
+  std::vector<std::byte> records;
+  log.drain([&](std::byte byte) { records.push_back(byte); });
+  for (Bytes rest = records; const std::optional<Record> kind = take<Record>(rest);) {
     const SlotPlace slot{local, take<std::uint64_t>(rest).value_or(0)};
     if (kind == Record::vote || kind == Record::unawaited_vote) {
       const StepId id = take<StepId>(rest).value_or(StepId{});

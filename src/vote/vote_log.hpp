@@ -81,7 +81,6 @@ class VoteLedger {
   /// By log: the decisions that its writer may not have shown to the node's ranks. That is its
   /// last one, and from the halt on, when it shows none, the last of each team or plan.
   std::vector<std::vector<Unshown>> unshown_;
-  std::vector<std::byte> records_;
 };
 
 }  // namespace landfall
