@@ -21,7 +21,6 @@
 
 #include "base/program_threads.hpp"
 #include "base/quiet_thread.hpp"
-#include "bootstrap/launcher_ending.hpp"
 #include "streams.hpp"
 
 namespace landfall::shmem {

@@ -30,6 +30,9 @@ using Gathered = NeedsGlibcxxUseCxx11Abi;
 #endif
 
 LANDFALL_API void count_in_exit_status(const Error& error) noexcept;
+/// For OpenSHMEM. Until this rank calls leave, a thread of its own ends it after a failure, even
+/// within MPI, and its Bootstrap says whether that was one.
+LANDFALL_API void promise_own_ending();
 }  // namespace detail
 
 /// How ranks find each other before the job exists. Job() picks one for the launcher that it finds;

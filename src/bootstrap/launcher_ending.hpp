@@ -1,7 +1,6 @@
 #pragma once
 
 #include "bootstrap/fields.hpp"
-#include "landfall/error.hpp"
 
 // What `landfall run` and its ranks tell each other about the end of a run.
 
@@ -33,11 +32,5 @@ bool launcher_has_told_to_end();
 
 /// For a rank's script. Throws Error unless `landfall run` has started it, and answers.
 bool has_last_program_finished();
-
-namespace detail {
-/// For OpenSHMEM. Until this rank calls leave, a thread of its own ends it after a failure, even
-/// within MPI, and its Bootstrap says whether that was one.
-LANDFALL_API void promise_own_ending();
-}  // namespace detail
 
 }  // namespace landfall
