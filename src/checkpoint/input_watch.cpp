@@ -25,12 +25,14 @@ mode_t input_type() {
   return ::fstat(STDIN_FILENO, &status) == 0 ? status.st_mode & S_IFMT : 0;
 }
 
-bool is_first_rank() {
+std::optional<std::string> launched_rank() {
   for (const char* variable : {kRankVariable, "PMI_RANK", "PMIX_RANK"}) {
-    if (const auto rank = environment_value(variable)) return *rank == "0";
+    if (auto rank = environment_value(variable)) return rank;
   }
-  return true;
+  return std::nullopt;
 }
+
+bool is_first_rank() { return launched_rank().value_or("0") == "0"; }
 
 /// Only while the library is being loaded: dlopen shows its symbols to the program afterwards.
 bool precedes_main() { return ::dlsym(::dlopen(nullptr, RTLD_LAZY), "lf_join") != nullptr; }
@@ -73,8 +75,9 @@ class StreamWatch {
  public:
   StreamWatch() noexcept : type_(input_type()) {
     is_stream_ = (type_ == S_IFIFO || type_ == S_IFSOCK) && is_first_rank();
-    if (!is_stream_ || !environment_value("LANDFALL_CHECKPOINT_DIR") ||
-        environment_value("LANDFALL_JOB") || !precedes_main())
+    // A launcher gives rank 0 a pipe unasked, and the program may yet name a folder itself.
+    const bool may_use_disk = launched_rank() || environment_value("LANDFALL_CHECKPOINT_DIR");
+    if (!is_stream_ || !may_use_disk || environment_value("LANDFALL_JOB") || !precedes_main())
       return;
     is_stream_ = !is_empty_and_ended();
     if (!is_stream_) return;

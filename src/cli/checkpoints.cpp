@@ -162,8 +162,10 @@ int run_checkpoints(const std::string& dir, bool as_json) {
 
 int resume_as(const std::string& dir, const std::string& name) {
   disk::PosixStorage storage;
-  std::vector<Folder> jobs =
-      find_jobs(storage, dir, [](const disk::DiskError& error) { throw error; });
+  std::vector<Folder> jobs = find_jobs(storage, dir, [](const disk::DiskError&) {});
+  // Other jobs' folders may be closed. These two throw if they are.
+  for (const std::string& each : {parse_job_name(name), std::string()})
+    storage.list(Folder(storage, dir, each).path());
   std::erase_if(jobs, [](const Folder& each) { return !each.has_sealed(); });
   auto source = std::ranges::find(jobs, parse_job_name(name), &Folder::job_name);
   if (source == jobs.end()) source = std::ranges::find(jobs, "", &Folder::job_name);

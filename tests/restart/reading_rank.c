@@ -1,6 +1,8 @@
 /* Reads a number from its standard input, "before" or "after" it joins, or "never". Then it
    restores, and saves that number. */
 
+#define _POSIX_C_SOURCE 200809L /* NOLINT: the name that the C library asks for. */
+
 #include <landfall/landfall.h>
 #include <poll.h>
 #include <stdio.h>
@@ -23,6 +25,8 @@ int main(int argc, char** argv) {
   /* A launcher on a crowded machine may be late with it. */
   if (getenv("AWAIT_INPUT") != NULL) poll(&(struct pollfd){0, POLLIN, 0}, 1, -1);
   long number = strcmp(when, "before") == 0 ? read_number() : 0;
+  const char* folder = getenv("OWN_FOLDER");
+  if (folder != NULL) setenv("LANDFALL_CHECKPOINT_DIR", folder, 1);
   lf_job* job = NULL;
   check(lf_join(&job));
   puts("joined");

@@ -10,6 +10,7 @@ from harness import BIN, LANDFALL, main
 from test_disk import SAVER, DiskTest, FailingDiskTest, RackTest
 
 READER = BIN / "reading_rank"
+HUMBLY = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.getuid() == 0)
 KILL = "barrier raise=9@1#0 barrier"
 
 
@@ -36,6 +37,12 @@ class Inputs(DiskTest):
     def test_a_job_is_known_by_what_waits_in_its_pipe(self):
         self.assert_tells_apart(f"echo {{}} | {READER} after")
         self.assert_mismatch(self.start_reader(f"{READER} after"), "the same standard input")
+
+    def test_one_that_sets_its_folder_itself_and_reads_nothing_needs_no_name(self):
+        for restored in (-1, 0):
+            job = self.start("sh", "-c", f"true | {LANDFALL} run -- {READER} never",
+                             env={"OWN_FOLDER": str(self.dir)})
+            self.assertIn(f"restored {restored}", self.succeeds(job))
 
     def test_also_if_its_launcher_repeats_that(self):
         self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} after")
@@ -145,8 +152,7 @@ class Copies(DiskTest):
         self.run_saver("--nodes 2", "save=1 unfinished")
         (self.dir / "sea").chmod(0)
         self.addCleanup((self.dir / "sea").chmod, 0o700)
-        humbly = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.getuid() == 0)
-        self.fails(self.start(*humbly, LANDFALL, "checkpoints", self.dir), "Permission denied",
+        self.fails(self.start(*HUMBLY, LANDFALL, "checkpoints", self.dir), "Permission denied",
                    status=2)
 
 
@@ -161,6 +167,13 @@ class Adoptions(DiskTest):
         self.run_saver("--nodes 2", "restore save=2 unfinished")
         self.assertEqual(self.listing(), [(2, "whole"), (1, "whole")])
         self.assert_restores(2)
+
+    def test_a_closed_folder_of_another_job_is_no_obstacle(self):
+        self.run_saver("--nodes 2", "save=1 unfinished", name="")
+        (self.dir / "other").mkdir(0)
+        self.succeeds(self.start(*HUMBLY, LANDFALL, "checkpoints", self.dir, "--resume-as", "sea"))
+        (self.dir / "other").rmdir()
+        self.assert_restores(1)
 
     def test_the_users_file_does_not_and_the_old_line_goes_on(self):
         line = ("--nodes 2", "restore save=1 unfinished")
