@@ -8,6 +8,6 @@
 
 **Fix.** A leaver keeps in flight what the heir has taken in the last 0.3 s, and 16 KiB more.
 
-**Cost.** The window takes eight round trips to reach 4 MiB.
+**Cost.** The window takes eight round trips to reach 4 MiB. By reading, it stays at 16 KiB if a round trip takes over 0.3 s.
 
 **Test.** `restart.room.SoleHeirs`.

@@ -6,7 +6,7 @@
 
 **Cause.** PMIx 4.2.2 releases an open fence twice if two of its ranks disconnect at once. The test also missed its aim: PMIx does not pair a wildcard's fence with that of a list.
 
-**Fix.** A shell around each rank prints its status and stays, and the test ends `mpirun` itself. The stranger fences the list, and the test demands the text of that path.
+**Fix.** A shell around each rank prints its status and stays, and the test ends `mpirun` itself. The stranger fences the list, and the test demands the text of that path. A reviewer (a model) saw that the wildcard had so lost its test, and it has one again.
 
 **Cost.** None.
 

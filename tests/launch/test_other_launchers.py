@@ -170,6 +170,11 @@ class OpenMpi(JoinTest):
         self.assertNotIn("tried again", first)
         self.assertIn("tried again after a failed start-up", second)
 
+    def test_ranks_in_the_wildcards_fence_of_another_library_are_named(self):
+        job = self.mpirun(*REPORTS_STATUS, GATHER, "gather=1", ":", "-np", 2, BIN / "pmix_stranger",
+                          "wildcard", LANDFALL_STARTUP_TIMEOUT="6s")
+        self.assertRegex(self.ranks_fail(job, 3), r"ranks 3[-,]4 \(on .+\) did not join")
+
     def test_ranks_in_the_fence_of_another_library_are_named(self):
         job = self.mpirun(*REPORTS_STATUS, GATHER, "gather=1", ":", "-np", 2, BIN / "pmix_stranger",
                           LANDFALL_STARTUP_TIMEOUT="6s")
