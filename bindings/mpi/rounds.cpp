@@ -10,7 +10,7 @@ namespace {
 // Rounds take three small steps more, so they begin only at the library's bound on memory.
 constexpr std::uint64_t kMostCopiedBytes = 16 << 20;
 /// Of each side. See journal/copy-or-lend.md.
-constexpr std::uint64_t kBytesPerRound = 4 << 20;
+constexpr std::uint64_t kBytesPerRound = 3 << 20;
 constexpr std::uint64_t kLeastPieceBytes = 256 << 10;
 
 /// The pieces of one side's blocks that travel in one round, by member.
