@@ -3,6 +3,7 @@
 #include <ctime>
 #include <set>
 
+#include "fake_node.hpp"
 #include "property.hpp"
 
 namespace landfall::test {
@@ -105,6 +106,21 @@ TEST(Footprint, ComparesHugeArraysInFewSteps) {
   EXPECT_TRUE(meet(transposed_half(0), transposed_half(kSide / 2 - 1)));
   EXPECT_FALSE(meet(transposed_half(0), transposed_half(kSide / 2)));
   EXPECT_FALSE(meet(colour(0), colour(1)));
+}
+
+/// No sum of these strides is 1 modulo 4, which only a very long search finds out.
+TEST(Footprint, ALongComparisonEndsWithTheHalt) {
+  std::vector<std::int64_t> strides = {3};
+  while (strides.size() < 44) strides.push_back(4 * std::ssize(strides));
+  const std::vector<std::uint64_t> extents(strides.size(), 2);
+  FakeNode fake(0, 2);
+  FakeNode::Rank& rank = fake.ranks[0];
+  const Bytes send = rank.memory.subspan(FakeNode::kSendAt, 4096);
+  rank.open({1, 1}, Exchange{Pattern::gather, send, {}, 2, {{}, {}, extents, strides}});
+  const Steps& steps = rank.progress.steps();
+  EXPECT_TRUE(steps.needs(extent_of(send.subspan(3, 1))));
+  fake.node.halt_lanes();
+  EXPECT_FALSE(steps.needs(extent_of(send.subspan(1893, 1))));
 }
 
 TEST(Footprint, TellsTwoFieldsApartWithoutListingThem) {
