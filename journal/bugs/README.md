@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug that was found in 0.4.0 or in its fixes: who found it, how it showed, its cause, the fix and its cost,
+One entry for each bug that was found since 0.4.0: who found it, how it showed, its cause, the fix and its cost,
 and the test. All testers were models.
 
 ## Open, in whole or in part
@@ -9,9 +9,14 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
+| [checkpoint-passes-bad-cout](checkpoint-passes-bad-cout.md) | A checkpoint is confirmed over output that an unsynchronized `std::cout` has lost |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
+| [create-from-group-fails-under-landfall-run](create-from-group-fails-under-landfall-run.md) | Open MPI 5's `MPI_Comm_create_from_group` fails under `landfall run` |
+| [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can take 7 s |
+| [death-after-leaving-counts-as-finished](death-after-leaving-counts-as-finished.md) | A rank that was killed after leaving left its run "finished" |
 | [each-failed-request-delays-the-error](each-failed-request-delays-the-error.md) | With over about 50,000 requests, `MPI_Waitall` reports a fault late |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
@@ -19,15 +24,22 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-compiler-passes-wrong-elements](fortran-compiler-passes-wrong-elements.md) | gfortran gives a procedure other elements than the argument names |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
 | [fortran-kept-array-outlives-copy](fortran-kept-array-outlives-copy.md) | An `lf_array` is stale where gfortran leaves a pointer stale |
+| [fortran-parameterized-array-through-bind-c](fortran-parameterized-array-through-bind-c.md) | A parameterized type's array gives other elements through a `bind(c)` procedure |
 | [fortran-parameterized-component-refused-by-leftover](fortran-parameterized-component-refused-by-leftover.md) | A parameterized type's array may be refused, by what its memory held before |
+| [fortran-section-of-strings-moves-other-elements](fortran-section-of-strings-moves-other-elements.md) | A section of strings of deferred length moves other elements |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
+| [half-greeting-on-fabric-port-ends-job](half-greeting-on-fabric-port-ends-job.md) | Half a greeting on a fabric's port ends the job |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
+| [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see is saved and sent as an address |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
-| [rolling-restart-loses-checkpoint](rolling-restart-loses-checkpoint.md) | Launchers with different command lines that are all restarted within seconds begin a new job |
+| [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
+| [job-listens-on-all-addresses](job-listens-on-all-addresses.md) | A job on several cards listens on all of a machine's addresses |
+| [job-without-claim-cannot-show-its-turn](job-without-claim-cannot-show-its-turn.md) | A job without a claim could not show whether it was the later one |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
 | [judges-fault-lawful-schedules](judges-fault-lawful-schedules.md) | The simulator's judges fault some schedules that keep the promises |
+| [killed-writer-and-ranks-lose-checkpoint](killed-writer-and-ranks-lose-checkpoint.md) | A job of one node loses a checkpoint if its writer and then its ranks are killed |
 | [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
 | [last-node-blames-itself](last-node-blames-itself.md) | A node that has lost all the others in turn may blame itself |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
@@ -36,41 +48,61 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | On a lossy path the error is late if dozens of small reductions are open |
 | [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needs ends the job, after a mismatch on a dropped plan |
 | [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
+| [missing-page-holds-step](missing-page-holds-step.md) | A page that never comes holds its step without an error |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [move-harms-sound-job](move-harms-sound-job.md) | A move from a slow machine could end a job that would have finished |
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
-| [own-bootstrap-hides-failure](own-bootstrap-hides-failure.md) | The launcher exits with 0 after a failed job that has a Bootstrap of its own |
+| [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
+| [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
+| [own-handler-hangs-in-mpi-call](own-handler-hangs-in-mpi-call.md) | Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
+| [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waits 30 s for a rank that has exited |
 | [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
+| [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
+| [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
+| [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lose their output |
+| [short-cuts-end-fabric-job](short-cuts-end-fabric-job.md) | Short cuts, or one broken connection, end a job on the fabric |
 | [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
+| [spare-keeps-job-from-disk](spare-keeps-job-from-disk.md) | A spare that outlives all members keeps the job from its disk |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
+| [static-atomic-is-lost](static-atomic-is-lost.md) | A PE's own C atomic on a static variable can be lost beside a peer's |
+| [static-word-may-be-stored-twice](static-word-may-be-stored-twice.md) | A put to a static variable may store a word in parts, or twice |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
+| [two-jobs-get-one-mpi-name](two-jobs-get-one-mpi-name.md) | Two jobs with one run id get one name in MPI |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
+| [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
+| [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
+| [woken-node-passes-step-that-failed](woken-node-passes-step-that-failed.md) | A machine that woke from a pause passed a barrier that had failed on all others |
 
 ## Fixed
 
 | Entry | Bug |
 |---|---|
-| [second-mapping-of-send](second-mapping-of-send.md) | A `receive` that was another mapping of `send` gave wrong blocks |
-| [spare-outlives-job-that-left-at-sigterm](spare-outlives-job-that-left-at-sigterm.md) | A spare waited for a job whose ranks had all left at SIGTERM |
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |
+| [allocate-holds-back-error](allocate-holds-back-error.md) | A large `allocate` held back the error of a fault |
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
+| [allreduce-of-float16-overruns-buffer](allreduce-of-float16-overruns-buffer.md) | An allreduce of 16-bit floats gave wrong sums, and wrote beyond its array |
 | [asan-hides-mpis-threads](asan-hides-mpis-threads.md) | Under AddressSanitizer, MPI's threads hid deadlocks and stalled a serialized wait |
 | [atomic-result-overwrites-next-allocation](atomic-result-overwrites-next-allocation.md) | The old value of a started atomic landed in the next allocation |
 | [bench-heap-grows-with-square-of-ranks](bench-heap-grows-with-square-of-ranks.md) | `bench alltoallv --skew` asked for a heap that grew with the square of the ranks |
+| [blocks-land-after-abort](blocks-land-after-abort.md) | Blocks landed after `abort` had returned |
+| [blocks-land-after-error-of-allocation](blocks-land-after-error-of-allocation.md) | Blocks landed after an allocation had thrown the job's error |
 | [both-copies-on-one-machine](both-copies-on-one-machine.md) | Both copies of a piece lay on one machine, though the job had two |
 | [both-twins-give-way](both-twins-give-way.md) | Before the first attempt, both twins may give way |
+| [brinewave-crashes-when-no-step-is-left](brinewave-crashes-when-no-step-is-left.md) | Brinewave crashed if it resumed with no step left, and took the checkpoint of another grid |
 | [busy-hook-taken-for-deadlock](busy-hook-taken-for-deadlock.md) | A hook that worked in many turns was taken for a deadlock |
+| [busy-lane-on-loaded-core-taken-for-silent](busy-lane-on-loaded-core-taken-for-silent.md) | A node on a loaded core was taken for silent |
 | [c-checkpoint-loses-newunit-output](c-checkpoint-loses-newunit-output.md) | A checkpoint from C or C++ did not flush Fortran's NEWUNIT files |
 | [c-huge-block-gives-internal-and-job-goes-on](c-huge-block-gives-internal-and-job-goes-on.md) | A block of 2^62 bytes gave `LF_INTERNAL` |
 | [c-last-error-freed-before-exit-handlers](c-last-error-freed-before-exit-handlers.md) | An exit handler read a freed message from `lf_last_error` |
 | [c-null-extents-refused-off-the-root](c-null-extents-refused-off-the-root.md) | `lf_run` refused null extents on a side that only the root uses |
 | [c-project-with-cxx-subproject-cannot-configure](c-project-with-cxx-subproject-cannot-configure.md) | `find_package` failed in a C project with a sub-project in C++ |
+| [cached-listing-makes-job-remove-its-only-checkpoint](cached-listing-makes-job-remove-its-only-checkpoint.md) | A cached listing makes a job remove its only checkpoint |
 | [capped-vote-resends-crawl-and-end-healthy-job](capped-vote-resends-crawl-and-end-healthy-job.md) | Votes that were lost twice were mended four to a round trip, and a healthy job ended |
 | [catching-up-joins-another-member](catching-up-joins-another-member.md) | Rebooted machines caught up by one try, and ran member 1 in one job with the survivor's member 2 |
 | [checkpoint-beside-restore-shifts-steps](checkpoint-beside-restore-shifts-steps.md) | After a checkpoint met a restore, ranks stayed one step apart |
@@ -99,15 +131,21 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [chessboard-plans-delay-error](chessboard-plans-delay-error.md) | Comparing two interleaved plans held up the error of a crash |
 | [child-communicator-shares-parents-team](child-communicator-shares-parents-team.md) | A communicator could get its parent's team |
 | [child-that-closes-descriptors-false-deadlock](child-that-closes-descriptors-false-deadlock.md) | A child that closed its descriptors was missed by the deadlock detector |
+| [clock-step-makes-error-late](clock-step-makes-error-late.md) | A step of the wall clock makes later errors late |
+| [closed-neighbour-stops-resume-as](closed-neighbour-stops-resume-as.md) | --resume-as failed beside another job's closed folder |
 | [cmake-package-breaks-through-lib-link](cmake-package-breaks-through-lib-link.md) | With the Debian package, `find_package` failed if `/bin` came first in the PATH |
 | [cold-start-waits-for-timer](cold-start-waits-for-timer.md) | At a cold start a sender waited for a timer to ask for credit |
 | [comm-accept-taken-for-deadlock](comm-accept-taken-for-deadlock.md) | A thread in `MPI_Comm_accept` was taken for an idle one, and the job for deadlocked |
 | [confirmed-checkpoints-never-held](confirmed-checkpoints-never-held.md) | Checkpoints were confirmed that no launcher held |
 | [connection-closed-at-start-message-fails-job](connection-closed-at-start-message-fails-job.md) | A connection that closed while node 0's `start` was on its way failed the job |
+| [crash-before-mpi-finalize-forfeits-checkpoint](crash-before-mpi-finalize-forfeits-checkpoint.md) | A crash between `leave` and `MPI_Finalize` ended the run |
 | [crowd-of-plans-skips-verdict-and-splits-survivors](crowd-of-plans-skips-verdict-and-splits-survivors.md) | Among over 1,024 active steps, a call failed without reading the verdict |
 | [ctrl-c-misses-wrapped-ranks](ctrl-c-misses-wrapped-ranks.md) | Ctrl-C did not reach a rank in another process group |
+| [cut-in-leave-forfeits-checkpoint](cut-in-leave-forfeits-checkpoint.md) | A cut in `leave` cost the only job its checkpoint |
 | [cut-makes-early-launcher-suspect](cut-makes-early-launcher-suspect.md) | After a cut had ended a run, the early launcher was taken for a rebooted one |
 | [cut-off-spare-serves-next-run](cut-off-spare-serves-next-run.md) | A spare that was cut off as a run began stood in for a node of the next |
+| [damaged-checkpoint-is-reported-as-on-disk](damaged-checkpoint-is-reported-as-on-disk.md) | A later writer takes a damaged checkpoint for a whole one |
+| [damaged-memory-hides-good-disk](damaged-memory-hides-good-disk.md) | Damaged memory hid a good disk |
 | [dead-pair-blames-launcher-that-is-there](dead-pair-blames-launcher-that-is-there.md) | Launchers that lost each other were said not to have come back |
 | [deadlock-check-hangs-on-loader-lock](deadlock-check-hangs-on-loader-lock.md) | A slow collective hung while another thread waited inside `dlopen` or `dlclose` |
 | [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
@@ -126,15 +164,25 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [early-return-beside-plan-loses-exit-status](early-return-beside-plan-loses-exit-status.md) | `return 5` with a plan in scope gave status 1 |
 | [early-return-loses-exit-status](early-return-loses-exit-status.md) | `return 5` on one rank gave status 1, and named another rank |
 | [early-session-communicator-is-carried](early-session-communicator-is-carried.md) | Communicators from a session that began before MPI_Init were carried at any thread level |
+| [ending-within-checkpoint-needs-room-for-four](ending-within-checkpoint-needs-room-for-four.md) | A job that ends within a checkpoint needs room for four |
 | [endless-mtu-search-on-long-path](endless-mtu-search-on-long-path.md) | The search for a smaller MTU took half a minute behind a slow port, and did not end on a long path |
 | [engine-gives-up-on-suspended-ranks](engine-gives-up-on-suspended-ranks.md) | An engine that had just started gave up on ranks that were suspended without it |
+| [engine-keeps-largest-burst-of-votes](engine-keeps-largest-burst-of-votes.md) | An engine kept room for its largest burst of votes |
+| [ensemble-script-marks-stopped-member-done](ensemble-script-marks-stopped-member-done.md) | The manual's ensemble marked a stopped member as done |
+| [ensemble-strands-on-unmarked-member](ensemble-strands-on-unmarked-member.md) | The manual's ensemble stranded on a member that was finished but not marked |
+| [errors-abort-turns-off-fault-watch](errors-abort-turns-off-fault-watch.md) | Under Open MPI 5, MPI_ERRORS_ABORT turned off the watch for faults |
+| [every-node-writes-the-record](every-node-writes-the-record.md) | Every node writes the record, and the last checkpoint comes too late |
 | [example-checkpoint-lost-in-power-cut](example-checkpoint-lost-in-power-cut.md) | The example's checkpoint on disk was empty after a power cut |
 | [example-checkpoint-needs-readable-parent](example-checkpoint-needs-readable-parent.md) | The checkpoint example failed below a folder that it could not list |
 | [exit-0-though-a-rank-failed](exit-0-though-a-rank-failed.md) | A launcher exited with 0 although a rank on another machine failed |
+| [fabric-runs-out-of-descriptors](fabric-runs-out-of-descriptors.md) | An engine on the fabric runs out of descriptors |
 | [failed-asynchronous-io-hangs-after-checkpoint](failed-asynchronous-io-hangs-after-checkpoint.md) | After a checkpoint, the WAIT for a failed asynchronous transfer never returned |
 | [failed-job-blocks-next-job](failed-job-blocks-next-job.md) | With `--port`, a failed job or a forked child kept the next job from starting |
+| [failed-move-is-not-undone-after-leave](failed-move-is-not-undone-after-leave.md) | A failed move was not undone if the ranks left in good order |
+| [failed-mpi-run-counts-as-finished](failed-mpi-run-counts-as-finished.md) | A run that the launcher had ended counted as finished |
 | [failed-reallocate-has-moved-the-block](failed-reallocate-has-moved-the-block.md) | `reallocate_bytes` threw after it had moved the block |
 | [failed-reallocate-kills-plans](failed-reallocate-kills-plans.md) | A failed `reallocate_bytes` made the block's plans unusable |
+| [failed-sync-keeps-later-checkpoints-off-disk](failed-sync-keeps-later-checkpoints-off-disk.md) | One failed sync keeps all later checkpoints off the disk |
 | [failure-among-many-requests-comes-late](failure-among-many-requests-comes-late.md) | With many thousands of requests in progress, `MPI_Waitall` reports a fault after more than 5 s |
 | [farewell-makes-dead-link-error-late](farewell-makes-dead-link-error-late.md) | A dropped plan's farewell put off the error for a dead link |
 | [fetchcontent-fails-without-cxx](fetchcontent-fails-without-cxx.md) | `FetchContent` failed in a C or Fortran project |
@@ -144,8 +192,11 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [finished-program-keeps-its-memory](finished-program-keeps-its-memory.md) | The launcher kept a finished program's whole heap |
 | [firewall-on-probes-waits-for-ever](firewall-on-probes-waits-for-ever.md) | Launchers waited for ever once a firewall began to drop their probes |
 | [first-checkpoint-misses-root-of-fortran-units](first-checkpoint-misses-root-of-fortran-units.md) | A first checkpoint failed beside a thread that opens and closes Fortran units |
+| [flap-at-first-fabric-write-ends-job](flap-at-first-fabric-write-ends-job.md) | A flap at a link's first write ends a job on the fabric |
 | [floods-behind-slow-port-split-survivors](floods-behind-slow-port-split-survivors.md) | A verdict that began near its deadline behind a slow port split a step |
 | [flush-waits-for-other-node](flush-waits-for-other-node.md) | A flush waited out another node's pause |
+| [folder-set-in-main-refuses-checkpoints](folder-set-in-main-refuses-checkpoints.md) | An unnamed program that set its folder itself could not checkpoint under mpirun |
+| [folder-unusable-on-one-node-is-not-refused](folder-unusable-on-one-node-is-not-refused.md) | A folder that one node cannot use is not refused |
 | [forgotten-decision-splits-survivors](forgotten-decision-splits-survivors.md) | An engine forgot a decision that another node was still waiting for |
 | [forgotten-team-makes-spent-vote-needed](forgotten-team-makes-spent-vote-needed.md) | A dead link that no call needed ended the job, after 256 other teams |
 | [fork-at-descriptor-limit-false-deadlock](fork-at-descriptor-limit-false-deadlock.md) | A child that was forked at the limit of descriptors was missed by the deadlock detector |
@@ -178,7 +229,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-unset-component-taken-for-pointer](fortran-unset-component-taken-for-pointer.md) | A Fortran type with an unset part is refused as if it had a pointer |
 | [fortran-upgrade-advice-for-component-plans-is-refused](fortran-upgrade-advice-for-component-plans-is-refused.md) | The changelog advised a Fortran plan that is refused |
 | [fortran-wide-string-and-length-type-lose-data](fortran-wide-string-and-length-type-lose-data.md) | Wide strings and parameterized types were saved and broadcast only in part |
+| [forwarded-rendezvous-port-hangs-open-mpi](forwarded-rendezvous-port-hangs-open-mpi.md) | Open MPI hung if launchers knew the rendezvous by different ports |
 | [french-locale-stops-start-up](french-locale-stops-start-up.md) | Under a French locale, joining failed with "cannot read /proc/meminfo" |
+| [full-disk-keeps-third-checkpoint-after-restart](full-disk-keeps-third-checkpoint-after-restart.md) | A job that restores nothing from a full disk never makes room |
+| [full-pipe-turns-off-fault-watch](full-pipe-turns-off-fault-watch.md) | A preloaded rank whose stderr was a full pipe outlived a fault |
 | [full-rank-fails-checkpoint-alone](full-rank-fails-checkpoint-alone.md) | A rank without any memory failed a checkpoint alone |
 | [full-timeline-disk-fails-every-restart](full-timeline-disk-fails-every-restart.md) | A timeline that had filled its disk failed every restart |
 | [get-lands-twice](get-lands-twice.md) | A get stored some bytes twice, and so undid a later store |
@@ -189,23 +243,35 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [group-signal-misses-program-under-timeout](group-signal-misses-program-under-timeout.md) | SIGTERM for the group sometimes missed a program under `timeout` |
 | [grown-input-file-forbids-restart](grown-input-file-forbids-restart.md) | A line added to the launcher's input file ended the job at its next restart |
 | [grown-input-passes-on-spare](grown-input-passes-on-spare.md) | A spare passed without the lines that rank 0 had read from a growing file |
+| [halo-of-boxes-is-copied-whole](halo-of-boxes-is-copied-whole.md) | A halo of boxes in one array was copied whole |
 | [hanging-machine-never-replaced](hanging-machine-never-replaced.md) | A machine whose ranks hung before joining was never replaced |
 | [harmless-cuts-fail-leaving](harmless-cuts-fail-leaving.md) | Harmless cuts in a row failed `leave` on one node |
+| [heir-refuses-while-its-ranks-end](heir-refuses-while-its-ranks-end.md) | An heir refused pieces for want of memory that its ranks were about to free |
 | [helper-job-forfeits-checkpoint](helper-job-forfeits-checkpoint.md) | After a nested Job, the outer Job's checkpoints were refused |
 | [helper-process-taken-for-deadlock](helper-process-taken-for-deadlock.md) | A wait for another process was taken for a deadlock |
 | [hidden-libgfortran-loses-output](hidden-libgfortran-loses-output.md) | A checkpoint skipped a static libgfortran whose symbols were hidden |
 | [host-name-within-run-name-mixes-runs](host-name-within-run-name-mixes-runs.md) | Runs named `run$r.$HOSTNAME` mixed on hosts `n1` and `n2` |
+| [hosts-blames-old-sigterm-for-crash](hosts-blames-old-sigterm-for-crash.md) | `--hosts` blamed an old SIGTERM for a crash |
+| [hosts-checkpoints-over-lost-output](hosts-checkpoints-over-lost-output.md) | Under `--hosts`, checkpoints were confirmed over lost output |
+| [hosts-drops-models-ssh-variables](hosts-drops-models-ssh-variables.md) | `--hosts` dropped a model's `SSH_` variables |
+| [hosts-loses-stderr-with-status-0](hosts-loses-stderr-with-status-0.md) | Under `--hosts`, standard error was lost with status 0 |
+| [hosts-overwrites-failure-domains](hosts-overwrites-failure-domains.md) | `--hosts` gave all hosts the command's failure domain |
+| [huge-pages-stall-a-step](huge-pages-stall-a-step.md) | Moving all lent memory to huge pages at once stalled a step |
 | [identical-runs-mix](identical-runs-mix.md) | Two runs with one token, address, command line and folder can mix |
 | [idle-engine-takes-over-one-percent](idle-engine-takes-over-one-percent.md) | Where wake-ups are costly, an idle engine with eight lanes takes just over 1% of a core |
 | [idle-spare-lets-rebooted-loop-mix](idle-spare-lets-rebooted-loop-mix.md) | A rebooted machine that heard only the spare ran member 1 in one job with the others' member 3 |
 | [inactive-request-slows-pending-send](inactive-request-slows-pending-send.md) | A wait for an inactive request made the MPI library forget a pending one |
 | [incast-on-shallow-port-taken-for-dead-link](incast-on-shallow-port-taken-for-dead-link.md) | Puts overran a slow port with a short queue, and a live link was taken for dead |
+| [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [input-differs-after-first-mib](input-differs-after-first-mib.md) | A spare's input was compared only in its first MiB |
 | [interrupt-of-last-node-is-hidden-from-absent-spare](interrupt-of-last-node-is-hidden-from-absent-spare.md) | Ctrl-C on the last node leaves no word for an absent spare, and the next run fails |
 | [interrupted-spare-ends-job](interrupted-spare-ends-job.md) | SIGINT for a spare ended the job between attempts |
+| [job-begins-afresh-beside-unfinished-run](job-begins-afresh-beside-unfinished-run.md) | A job began afresh beside an unfinished run |
+| [job-deletes-users-tmp-files](job-deletes-users-tmp-files.md) | A job deletes the user's files |
 | [job-of-more-ranks-erases-timeline](job-of-more-ranks-erases-timeline.md) | Under MPICH, a later job with more ranks erased the first one's timeline |
 | [job-sbatch-wraps-command-in-sh](job-sbatch-wraps-command-in-sh.md) | With a large input, `job.sbatch` failed to start a program in the working folder |
 | [join-fails-after-main-thread-ends](join-fails-after-main-thread-ends.md) | `Job()` failed once the main thread had ended |
+| [join-fails-after-mpi-finalize](join-fails-after-mpi-finalize.md) | Under mpirun or srun, joining after MPI_Finalize failed now and then |
 | [join-hangs-on-loader-lock](join-hangs-on-loader-lock.md) | Joining hung if a plugin's constructor waited for the thread that joined |
 | [joined-rank-stalls-mpich](joined-rank-stalls-mpich.md) | A joined rank that waited did not move MPICH |
 | [joining-ranks-learn-late-of-killed-launcher](joining-ranks-learn-late-of-killed-launcher.md) | Ranks that were joining learnt of a killed launcher after more than 5 s |
@@ -223,12 +289,17 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [late-deposits-for-destroyed-teams-leak](late-deposits-for-destroyed-teams-leak.md) | Deposits that came after their team was destroyed were kept for good |
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
 | [late-spawned-job-erases-timeline](late-spawned-job-erases-timeline.md) | A job that was spawned after its parent had left its own erased the parent's timeline |
+| [late-writer-blames-memory](late-writer-blames-memory.md) | A late writer blames the memory |
+| [late-writer-stops-all-removals-for-good](late-writer-stops-all-removals-for-good.md) | A late writer stops all removals for good |
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
 | [launcher-0-that-replaces-paused-one-is-never-called](launcher-0-that-replaces-paused-one-is-never-called.md) | A launcher that replaces a paused rendezvous host is never called |
 | [launcher-that-replaces-paused-one-is-never-called](launcher-that-replaces-paused-one-is-never-called.md) | A launcher that was started elsewhere for a paused machine was not called |
+| [leave-does-not-join-its-threads](leave-does-not-join-its-threads.md) | `leave` could return before the library's threads had ended |
 | [leaver-ends-job-behind-slow-leader](leaver-ends-job-behind-slow-leader.md) | A member that left rightly ended the job, if another's leader was slow |
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
 | [library-thread-dies-without-memory](library-thread-dies-without-memory.md) | The library's thread crashed a rank that had no memory left |
+| [listing-passes-folder-whose-checkpoints-are-gone](listing-passes-folder-whose-checkpoints-are-gone.md) | The listing passed a copy without checkpoints |
+| [listing-passes-unreadable-folder](listing-passes-unreadable-folder.md) | The listing passed a folder that it could not read |
 | [load-hooks-hide-each-other](load-hooks-hide-each-other.md) | `liblandfall_mpi` and `liblandfall_shmem` hid each other's hook for new libraries |
 | [locked-address-space-ends-job](locked-address-space-ends-job.md) | A rank's long `mmap` made a lane look stuck, and ended a healthy job |
 | [lone-checkpoint-passes-for-allreduce](lone-checkpoint-passes-for-allreduce.md) | A checkpoint on one rank passed for the others' `allreduce` |
@@ -246,14 +317,20 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [lost-contacts-split-survivors](lost-contacts-split-survivors.md) | A node that lost all its contacts was cut off from the other survivors |
 | [lost-decision-hangs-verdict](lost-decision-hangs-verdict.md) | The verdict never ended if a path passed its summaries but dropped a decision |
 | [lost-digest-lets-other-input-pass](lost-digest-lets-other-input-pass.md) | A spare's other input passed if node 0's last news was lost |
+| [lost-node-0-leaves-no-room-for-last-checkpoint](lost-node-0-leaves-no-room-for-last-checkpoint.md) | A lost node 0 leaves no room for the last checkpoint |
+| [lost-owner-file-ends-disk-at-next-restart](lost-owner-file-ends-disk-at-next-restart.md) | A purged file cost a run its disk |
 | [lost-request-for-credit-never-repeated](lost-request-for-credit-never-repeated.md) | A lost request for credit was not repeated |
 | [lost-run-fails-next-identical-run](lost-run-fails-next-identical-run.md) | A run that was given up made the next run of the same line fail |
+| [lost-ssh-stops-run-with-status-0](lost-ssh-stops-run-with-status-0.md) | A lost ssh connection stopped a run with status 0 |
+| [machine-lost-in-leave-is-not-replaced](machine-lost-in-leave-is-not-replaced.md) | A machine that died in `leave` was not replaced |
 | [machine-short-of-memory-is-not-replaced](machine-short-of-memory-is-not-replaced.md) | A machine that lacked memory for the checkpoint was not the one to be replaced |
 | [machine-whose-wrapper-exits-0-is-never-replaced](machine-whose-wrapper-exits-0-is-never-replaced.md) | A machine whose ranks exited with 0 before they joined was never replaced |
 | [many-persistent-requests-stall-startall](many-persistent-requests-stall-startall.md) | Thousands of persistent requests, started in differing order, stalled for minutes |
 | [many-plans-overflow-verdict-and-split-survivors](many-plans-overflow-verdict-and-split-survivors.md) | With thousands of plans in doubt, a step that the verdict committed failed on some ranks |
 | [many-started-plans-taken-for-pause](many-started-plans-taken-for-pause.md) | Thousands of started plans were taken for a paused rank |
 | [many-waiting-threads-get-error-late](many-waiting-threads-get-error-late.md) | With 1,500 steps open on a rank, the error took up to 15 s |
+| [member-gets-other-folders-checkpoint-under-restarts](member-gets-other-folders-checkpoint-under-restarts.md) | A member got the checkpoint of another working folder |
+| [member-resumes-from-other-input-under-mpirun](member-resumes-from-other-input-under-mpirun.md) | A member resumed from the checkpoint of another input |
 | [min-block-freed-communicator-aborts-correct-job](min-block-freed-communicator-aborts-correct-job.md) | Under LANDFALL_MPI_MIN_BLOCK, a long-freed communicator could end a correct job |
 | [min-block-hangs-after-other-small-calls](min-block-hangs-after-other-small-calls.md) | LANDFALL_MPI_MIN_BLOCK hung after many other small calls, and could cross two calls |
 | [min-block-hangs-persistent-request-after-other-calls](min-block-hangs-persistent-request-after-other-calls.md) | LANDFALL_MPI_MIN_BLOCK hung a split persistent request if other calls came before its start |
@@ -264,14 +341,20 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [missing-interpreter-gives-status-1](missing-interpreter-gives-status-1.md) | A script without its interpreter gave status 1, not 2 |
 | [mixed-versions-hang](mixed-versions-hang.md) | Ranks of two versions spun for ever, and blamed the firewall |
 | [mixed-waitall-overlooks-later-failed-request](mixed-waitall-overlooks-later-failed-request.md) | A mixed `MPI_Waitall` overlooked a failed request behind a pending one |
+| [model-with-output-server-cannot-checkpoint](model-with-output-server-cannot-checkpoint.md) | A model with an output server could not checkpoint |
+| [move-ends-sound-script-of-two-jobs](move-ends-sound-script-of-two-jobs.md) | A move from a slow machine ended a sound script of two jobs |
+| [move-loses-piped-output](move-loses-piped-output.md) | A move lost the output that a rank's filter held |
 | [moved-launchers-begin-afresh-beside-live-spare](moved-launchers-begin-afresh-beside-live-spare.md) | Launchers that returned at new addresses began afresh beside a live spare |
 | [mpi-init-in-library-constructor-finds-no-backend](mpi-init-in-library-constructor-finds-no-backend.md) | `MPI_Init` in a library's constructor found no backend |
+| [mpi-rank-is-killed-in-its-final-output](mpi-rank-is-killed-in-its-final-output.md) | An MPI rank was ended in its final output, for good |
+| [mpich-5-takes-each-machine-for-another-job](mpich-5-takes-each-machine-for-another-job.md) | Under several launchers, MPICH 5 took each machine for another job |
 | [mpiexec-hangs-on-rank-stuck-between-jobs](mpiexec-hangs-on-rank-stuck-between-jobs.md) | `mpiexec` never returned if a rank was stuck between two jobs |
 | [mpiexec-kills-exiting-survivors-unflushed](mpiexec-kills-exiting-survivors-unflushed.md) | Under `mpiexec`, survivors that were exiting lost their buffered files |
 | [mpiexec-kills-program-that-recovered](mpiexec-kills-program-that-recovered.md) | Under mpiexec, a program that had recovered with a second job was killed as it wrote its result |
 | [mpiexec-kills-recovered-after-late-notice](mpiexec-kills-recovered-after-late-notice.md) | Under mpiexec, a failure that a rank first noticed after a recovery gave status 1 |
 | [mpiexec-kills-recovered-beside-open-job](mpiexec-kills-recovered-beside-open-job.md) | Under mpiexec, a program that had recovered was still killed if it had two jobs at once |
 | [mpiexec-never-returns-after-failure](mpiexec-never-returns-after-failure.md) | Under MPICH's mpiexec, a failed job with a stuck rank never ended |
+| [mpirun-returns-before-the-last-write-to-disk](mpirun-returns-before-the-last-write-to-disk.md) | `mpirun` returns before the last write to disk |
 | [neighbours-put-overtakes-deposit-and-splits-survivors](neighbours-put-overtakes-deposit-and-splits-survivors.md) | A neighbour's put overtook the deposit, and survivors differed on the step |
 | [new-queue-taken-for-solitude](new-queue-taken-for-solitude.md) | A pause of 2 s behind a slow port ended a job of two nodes |
 | [newer-gfortran-refuses-documented-arrays](newer-gfortran-refuses-documented-arrays.md) | From gfortran 14 on, a checkpoint refuses some arrays that the manual allowed |
@@ -288,15 +371,24 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [old-abi-bootstrap-crashes](old-abi-bootstrap-crashes.md) | A `Bootstrap` built with the old ABI of `std::string` corrupted the heap |
 | [old-binary-loses-fortran-flush](old-binary-loses-fortran-flush.md) | A C program that was linked with 0.4.0 and a static libgfortran lost output that 0.4.0 flushed |
 | [old-program-fails-with-status-0](old-program-fails-with-status-0.md) | A failed job on an older library exited with 0 |
+| [one-protected-checkpoint-stops-all-removals](one-protected-checkpoint-stops-all-removals.md) | One protected checkpoint stops all removals |
 | [one-rank-a-host-runs-as-jobs-of-one](one-rank-a-host-runs-as-jobs-of-one.md) | Under an unknown launcher with one rank a host, every rank ran alone |
+| [one-shutdown-ends-unfinished-job-with-0](one-shutdown-ends-unfinished-job-with-0.md) | One machine's shutdown ended an unfinished run with status 0 |
 | [one-sided-call-without-memory-hangs-job](one-sided-call-without-memory-hangs-job.md) | A call that found no memory halfway hung the job, or wrote after it had thrown |
 | [only-the-caller-shows-both-layouts](only-the-caller-shows-both-layouts.md) | With restarts, only one launcher showed that the layouts differed |
+| [open-file-turns-off-fault-watch](open-file-turns-off-fault-watch.md) | A file that was open through MPI turned off the watch for faults |
 | [open-pipe-on-spare-hangs-restart](open-pipe-on-spare-hangs-restart.md) | A spare whose input stayed open hung the restart |
+| [orderly-shutdowns-disable-moves](orderly-shutdowns-disable-moves.md) | Orderly shutdowns counted as faults of their machines |
 | [orphan-status-113-ends-job](orphan-status-113-ends-job.md) | A rank's helper that exited with 113 ended a healthy job |
 | [oshrun-x-changes-wrappers-own-variables](oshrun-x-changes-wrappers-own-variables.md) | `landfall-oshrun -x` changed the wrapper's own variables |
+| [other-user-blocks-every-restart](other-user-blocks-every-restart.md) | Another user's empty folder made every restart of an MPI job fail |
 | [other-user-blocks-start-up](other-user-blocks-start-up.md) | Another local user could take the doorbells' names first |
+| [other-user-gets-ranks-memory](other-user-gets-ranks-memory.md) | Another user gets a rank's memory |
+| [other-user-takes-launchers-vote](other-user-takes-launchers-vote.md) | Another user's empty file left a launcher's successor without a vote |
+| [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
 | [overlapping-get-from-self-corrupts](overlapping-get-from-self-corrupts.md) | A put or get to oneself whose ends overlap gave wrong bytes |
 | [overload-hides-dead-link](overload-hides-dead-link.md) | A dead link was never reported beside a slow port or on a long path |
+| [own-bootstrap-hides-failure](own-bootstrap-hides-failure.md) | The launcher exited with 0 after a failed job that had a Bootstrap of its own |
 | [own-bootstrap-reruns-finished-job](own-bootstrap-reruns-finished-job.md) | The launcher did not see a job that had a Bootstrap of its own |
 | [own-bootstrap-restores-other-programs-checkpoint](own-bootstrap-restores-other-programs-checkpoint.md) | A program with a Bootstrap of its own restored another program's checkpoint |
 | [own-rank-order-loses-checkpoint](own-rank-order-loses-checkpoint.md) | A checkpoint was called lost if a Bootstrap had its own order of ranks |
@@ -315,9 +407,12 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [polling-gets-starve-incoming-puts](polling-gets-starve-incoming-puts.md) | Polling gets held up all puts to their node |
 | [preload-breaks-calls-found-by-weak-symbol](preload-breaks-calls-found-by-weak-symbol.md) | Programs found MPI calls that only the preload had |
 | [preload-counts-suspension](preload-counts-suspension.md) | Under the MPI preload, a suspension in `MPI_Init` counted against the start-up timeout |
+| [preload-cuts-short-the-last-write-to-disk](preload-cuts-short-the-last-write-to-disk.md) | The preload cuts short the last write to disk |
+| [preload-lets-failed-file-write-succeed](preload-lets-failed-file-write-succeed.md) | Under the preload, a collective write gave a wrong file with status 0 |
 | [private-memory-fails-beside-ucx](private-memory-fails-beside-ucx.md) | Larger private buffers could not be allocated in a program that loads UCX |
 | [probes-fill-slow-port](probes-fill-slow-port.md) | The library's own probes filled a slow port, and so put off errors and steps |
 | [program-without-build-id-takes-others-checkpoint](program-without-build-id-takes-others-checkpoint.md) | All programs without a build ID passed for one |
+| [protected-rows-arrive-as-zeros](protected-rows-arrive-as-zeros.md) | Protected rows arrived as zeros |
 | [put-stream-hides-black-hole](put-stream-hides-black-hole.md) | A stream of puts hid a path that drops large datagrams |
 | [queue-of-started-steps-false-deadlock](queue-of-started-steps-false-deadlock.md) | A wait behind a long queue of started steps was taken for a deadlock |
 | [rank-gives-up-before-put-off-verdict](rank-gives-up-before-put-off-verdict.md) | A rank gave up just before its node's verdict, and failed a step that others passed |
@@ -325,6 +420,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [ranks-outlive-killed-mpirun](ranks-outlive-killed-mpirun.md) | Ranks went on stepping after Open MPI's mpirun was killed |
 | [rate-limit-livelocks-puts](rate-limit-livelocks-puts.md) | Probes used up an emulated slow link |
 | [reallocate-fills-sparse-heap](reallocate-fills-sparse-heap.md) | Moving a sparse block gave pages to both of its places |
+| [rebooted-loop-catches-up-too-late](rebooted-loop-catches-up-too-late.md) | Launchers gave up on a rebooted machine whose loop of runs was catching up |
 | [rebooted-loop-joins-next-member](rebooted-loop-joins-next-member.md) | A machine that rebooted in member 2 ran member 1 in one job with the others' member 3 |
 | [rebooted-machines-join-next-member-after-lost-run](rebooted-machines-join-next-member-after-lost-run.md) | After a lost run, rebooted machines ran member 1 in one job with the survivor's member 2 |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
@@ -336,14 +432,25 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [repairs-overflow-shallow-port](repairs-overflow-shallow-port.md) | The verdict's repairs overflowed a slow port with a shallow queue |
 | [repeated-suspensions-end-healthy-job](repeated-suspensions-end-healthy-job.md) | With `--max-restarts`, a job that was suspended four times in a row was ended as lost |
 | [replaced-launcher-revives-finished-run](replaced-launcher-revives-finished-run.md) | A launcher that woke after its successor had finished the run took the next run into the old checkpoint |
+| [replaced-writer-keeps-next-checkpoint-off-disk](replaced-writer-keeps-next-checkpoint-off-disk.md) | A replaced writer keeps the next checkpoint off the disk |
 | [replies-starve-paced-puts](replies-starve-paced-puts.md) | On an overloaded link, some calls never got their turn |
 | [resend-without-thread-fakes-success](resend-without-thread-fakes-success.md) | A request succeeded without data when no thread could start |
 | [reset-before-suspension-fails-forming-job](reset-before-suspension-fails-forming-job.md) | A reset between launchers just before a suspension failed a forming job on waking |
 | [reset-input-socket-passes-for-its-end](reset-input-socket-passes-for-its-end.md) | An error on the standard input reached rank 0 as its end |
 | [reset-while-waiting-for-late-node-fails-job](reset-while-waiting-for-late-node-fails-job.md) | A TCP reset while launchers wait for a late node fails the job |
+| [restart-begins-afresh-on-empty-disk](restart-begins-afresh-on-empty-disk.md) | A restart began afresh behind a confirmed checkpoint |
+| [restart-ignores-memory-after-restore-from-disk](restart-ignores-memory-after-restore-from-disk.md) | A restart ignored memory after a restore from disk |
+| [restart-kills-filter-with-checkpointed-output](restart-kills-filter-with-checkpointed-output.md) | A restart killed the filter that held a rank's output |
+| [restart-needs-seven-times-the-state](restart-needs-seven-times-the-state.md) | After a restart a node needed up to seven times its state |
 | [restart-skips-unflushed-output](restart-skips-unflushed-output.md) | A restart used a checkpoint before which the lost rank had not flushed |
-| [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
+| [restarts-erase-the-checkpoint-before](restarts-erase-the-checkpoint-before.md) | A restart erased the checkpoint before |
+| [restore-scrambles-array-of-other-shape](restore-scrambles-array-of-other-shape.md) | A restore filled an array of another type or shape with other values |
+| [restored-checkpoint-outranks-all-later-ones](restored-checkpoint-outranks-all-later-ones.md) | A checkpoint from a backup outranked all later ones |
+| [restored-twin-is-removed-as-a-double](restored-twin-is-removed-as-a-double.md) | A restored checkpoint is removed as the double of a damaged one |
 | [resubmission-after-sigterm-fails](resubmission-after-sigterm-fails.md) | The run after a cancelled one never started |
+| [resume-as-fails-half-way-and-strands-run](resume-as-fails-half-way-and-strands-run.md) | `--resume-as` failed half way, and stranded the run |
+| [resume-on-other-nodes-changes-bits](resume-on-other-nodes-changes-bits.md) | A run that resumed on another number of nodes gave other results |
+| [resumed-launcher-kills-rank-in-grace](resumed-launcher-kills-rank-in-grace.md) | A launcher that was resumed first killed a rank in its grace |
 | [retried-join-under-mpiexec-reads-other-round](retried-join-under-mpiexec-reads-other-round.md) | A second try of `Job()` under mpiexec read another round's answers |
 | [retried-join-under-mpirun-fails-with-false-causes](retried-join-under-mpirun-fails-with-false-causes.md) | A second try of `Job()` under mpirun or srun fails with false causes |
 | [retried-subset-crosses-teams](retried-subset-crosses-teams.md) | After a repeated `subset`, collectives succeeded with another team's blocks |
@@ -351,12 +458,19 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [returned-launcher-mixes-after-last-restart](returned-launcher-mixes-after-last-restart.md) | A launcher that came back to a run with no restart left joined the survivor's next member |
 | [returned-launcher-never-meets-survivors](returned-launcher-never-meets-survivors.md) | A returned launcher never learnt where the survivors were |
 | [returned-launcher-says-finished-job-failed](returned-launcher-says-finished-job-failed.md) | A replaced launcher said that a finished job had failed |
+| [rolling-restart-loses-checkpoint](rolling-restart-loses-checkpoint.md) | Restarting all launchers in turn lost the checkpoint |
+| [rounds-exceed-their-memory](rounds-exceed-their-memory.md) | A preloaded transpose in rounds now and then took over 12 MiB |
+| [run-stopped-by-sigterm-counts-as-finished](run-stopped-by-sigterm-counts-as-finished.md) | A run that SIGTERM had stopped counted as finished |
+| [run-that-ends-on-full-disk-stays-unfinished](run-that-ends-on-full-disk-stays-unfinished.md) | A run that ended on a full disk stayed unfinished |
 | [same-piped-input-ends-job](same-piped-input-ends-job.md) | The same input from a slow pipe was called different |
 | [second-failed-receive-crashes-mixed-testall](second-failed-receive-crashes-mixed-testall.md) | Under Open MPI 4, a second failed receive crashed a mixed MPI_Testall |
 | [second-failure-crashes-finalize](second-failure-crashes-finalize.md) | A second failure crashed MPI_Finalize under MPICH 5 |
 | [second-fault-forgets-replaced-launcher](second-fault-forgets-replaced-launcher.md) | After a second fault, a replaced launcher that woke still took the next run into the old checkpoint |
+| [second-job-does-not-outlast-sigterm](second-job-does-not-outlast-sigterm.md) | A second job in a process loses its last checkpoint at SIGTERM |
 | [second-job-erases-timeline](second-job-erases-timeline.md) | A second job erased the first one's timeline |
+| [second-job-takes-folder-during-a-restart](second-job-takes-folder-during-a-restart.md) | A second job took the folder during a restart |
 | [second-mapping-gives-stale-blocks](second-mapping-gives-stale-blocks.md) | A collective on a second mapping of the heap sent old data |
+| [second-mapping-of-send](second-mapping-of-send.md) | A `receive` that was another mapping of `send` gave wrong blocks |
 | [session-request-fakes-success](session-request-fakes-success.md) | A request on a session's communicator did nothing after MPI_Finalize |
 | [shared-file-drops-fortran-pipe-input](shared-file-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran's piped input if a written file was open twice |
 | [shmem-abort-is-silent-under-mpiexec](shmem-abort-is-silent-under-mpiexec.md) | Under `mpiexec`, an abort by the library printed no cause |
@@ -411,6 +525,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-thread-on-static-stack-cannot-fork](shmem-thread-on-static-stack-cannot-fork.md) | After `shmem_init`, a thread whose stack is a static array could not fork |
 | [shmem-wait-beside-signal-handler-spins](shmem-wait-beside-signal-handler-spins.md) | A wait in a PE that catches a signal took 6% of a core |
 | [shmem-wait-for-signal-taken-for-deadlock](shmem-wait-for-signal-taken-for-deadlock.md) | An OpenSHMEM wait that a signal handler would end was taken for a deadlock |
+| [shmem-with-mpi-loses-output-and-status](shmem-with-mpi-loses-output-and-status.md) | An OpenSHMEM program that also used MPI lost its output and its status |
 | [short-cut-at-agreement-uses-up-restart](short-cut-at-agreement-uses-up-restart.md) | A short cut while an attempt was agreed used up a restart |
 | [short-cut-before-join-uses-up-restart](short-cut-before-join-uses-up-restart.md) | A short cut before the ranks joined used up a restart |
 | [short-cut-reruns-finished-job](short-cut-reruns-finished-job.md) | A short cut made a finished job run again |
@@ -418,15 +533,23 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [short-lived-teams-split-survivors](short-lived-teams-split-survivors.md) | After many short-lived teams, one crash split the survivors |
 | [short-rejecting-cut-fails-job](short-rejecting-cut-fails-job.md) | A short cut by a firewall that resets TCP failed a healthy job |
 | [short-reset-before-join-fails-plain-job](short-reset-before-join-fails-plain-job.md) | Without restarts, a reset connection between launchers failed the next `Job` |
+| [short-ssh-cut-loses-result-with-status-0](short-ssh-cut-loses-result-with-status-0.md) | A cut of ssh for 2 s lost the job's result, with status 0 |
 | [short-write-spoils-whole-timeline](short-write-spoils-whole-timeline.md) | Half an event made `summary` refuse the whole timeline |
+| [shutdown-before-last-restart-begins-ends-job](shutdown-before-last-restart-begins-ends-job.md) | A shutdown before the last restart had begun ended the job |
+| [shutdown-on-shared-link-loses-checkpoint](shutdown-on-shared-link-loses-checkpoint.md) | Launchers that handed on their pieces over a slow link were taken for lost |
 | [signal-in-checkpoint-drops-output](signal-in-checkpoint-drops-output.md) | A signal during a checkpoint's flush dropped the buffer |
+| [sigterm-with-model-on-a-thread-runs-on-without-disk](sigterm-with-model-on-a-thread-runs-on-without-disk.md) | After SIGTERM, a model on a thread runs on without the disk |
 | [sixth-rendezvous-address-never-tried](sixth-rendezvous-address-never-tried.md) | The sixth address of the rendezvous name was never tried |
 | [skipped-member-passes-checkpoint-on](skipped-member-passes-checkpoint-on.md) | A member restored the checkpoint of a finished member that the script skipped |
+| [slow-claim-drops-last-checkpoint](slow-claim-drops-last-checkpoint.md) | A slow claim drops the last checkpoint |
 | [slow-exec-fails-attempt](slow-exec-fails-attempt.md) | A program that took 5 s to open failed the attempt |
 | [slow-hook-or-handler-ends-job](slow-hook-or-handler-ends-job.md) | A hook or signal handler of over 5 s ended a healthy job |
+| [slow-job-taken-for-hang](slow-job-taken-for-hang.md) | The driver of the fault tests took a slow job for a hang |
 | [slow-name-server-fails-start](slow-name-server-fails-start.md) | No job started while a look-up of the rendezvous's name took 5 s |
 | [slow-network-splits-survivors](slow-network-splits-survivors.md) | Survivors failed different steps behind a slow port or on a long path |
+| [slow-page-is-taken-for-deadlock](slow-page-is-taken-for-deadlock.md) | A slow page was taken for a deadlock |
 | [slow-unwinding-shows-as-mismatch](slow-unwinding-shows-as-mismatch.md) | An exception that was slow to reach the `Job` showed as `mismatch` |
+| [slurm-loses-the-end-of-the-output](slurm-loses-the-end-of-the-output.md) | In a Slurm allocation, the end of the output was lost |
 | [slurm-spare-hangs-on-large-input](slurm-spare-hangs-on-large-input.md) | The Slurm examples hung on a large standard input |
 | [small-mtu-path-dies-after-congestion](small-mtu-path-dies-after-congestion.md) | Congestion killed a route with a small MTU |
 | [small-put-lands-twice](small-put-lands-twice.md) | A put stored some bytes twice, and so undid the target's later store |
@@ -434,12 +557,17 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [spare-example-reports-failure-after-usr1](spare-example-reports-failure-after-usr1.md) | `with_spare.sbatch` reported a finished job as failed after a SIGUSR1 |
 | [spare-misses-failure-and-stops-next-run](spare-misses-failure-and-stops-next-run.md) | A spare that missed a run's failure stopped the next run |
 | [spare-misses-unknown-outcome](spare-misses-unknown-outcome.md) | A spare missed that a run had ended with an unknown outcome |
+| [spare-outlives-job-that-left-at-sigterm](spare-outlives-job-that-left-at-sigterm.md) | A spare waited for a job whose ranks had all left at SIGTERM |
 | [spare-releases-rebooted-loop](spare-releases-rebooted-loop.md) | A rebooted machine gave up with the spare, and its member 2 then joined the others' member 4 |
 | [spare-runs-on-longer-input](spare-runs-on-longer-input.md) | A spare's longer input was taken for the same |
+| [spare-without-shared-folder-stops-disk-in-silence](spare-without-shared-folder-stops-disk-in-silence.md) | A spare without the shared folder stops the disk in silence |
 | [spares-short-cut-stops-next-run](spares-short-cut-stops-next-run.md) | A spare that missed the end of a run stopped the next one |
 | [sparse-heap-filled-on-reuse](sparse-heap-filled-on-reuse.md) | Allocating sparse bytes again touched all their pages |
 | [spawned-job-destroys-parents-timeline](spawned-job-destroys-parents-timeline.md) | A job from MPI_Comm_spawn emptied its parent's timeline |
 | [spent-vote-hides-dead-link](spent-vote-hides-dead-link.md) | A vote that nobody needed hid a dead link, and the job hung |
+| [split-refused-halfway](split-refused-halfway.md) | A large `split` was refused on one rank after its first step |
+| [srun-drops-last-checkpoint-after-crash](srun-drops-last-checkpoint-after-crash.md) | `srun` drops the last checkpoint after a crash |
+| [stale-file-handle-drops-checkpoints-in-silence](stale-file-handle-drops-checkpoints-in-silence.md) | A stale file handle drops checkpoints in silence |
 | [started-calls-grow-memory-under-mpich-4](started-calls-grow-memory-under-mpich-4.md) | Started calls with a derived type leaked under MPICH 4.0 |
 | [started-step-on-stalled-disk-taken-for-pause](started-step-on-stalled-disk-taken-for-pause.md) | A started step on a mapped file was taken for a paused rank when the disk stalled |
 | [starved-engine-splits-survivors](starved-engine-splits-survivors.md) | On a long path, an engine that waited for a core split the survivors |
@@ -451,6 +579,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [stopped-spare-exits-129](stopped-spare-exits-129.md) | A paused spare left with SIGHUP, though nobody had sent that |
 | [stopped-test-child-gets-hangup](stopped-test-child-gets-hangup.md) | A unit test's stopped child died of SIGHUP |
 | [store-of-forked-child-false-deadlock](store-of-forked-child-false-deadlock.md) | A wait for a forked child's store was taken for a deadlock |
+| [stuck-card-ends-job-with-fixed-ports](stuck-card-ends-job-with-fixed-ports.md) | With fixed ports, a stuck card blocks the sound one |
+| [successful-job-kills-last-copy-in-silence](successful-job-kills-last-copy-in-silence.md) | A successful job killed its last archiver in silence |
 | [summary-blames-clock-after-first-machine-crashes](summary-blames-clock-after-first-machine-crashes.md) | With an empty first file, `summary` took a clock's offset for a slow rank |
 | [summary-blames-equal-ranks](summary-blames-equal-ranks.md) | `summary` called equal ranks slow in teams of two |
 | [summary-blames-rank-that-waits-in-waitany](summary-blames-rank-that-waits-in-waitany.md) | `summary` blamed the rank that waited in `MPI_Waitany` |
@@ -464,6 +594,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [suspension-during-join-fails-job](suspension-during-join-fails-job.md) | A job that was suspended while some ranks waited in `Job()` failed on waking |
 | [suspensions-with-lost-probes-end-healthy-job](suspensions-with-lost-probes-end-healthy-job.md) | Four suspensions ended a healthy job, if a keep-alive was lost in each |
 | [sweep-over-two-variables-mixes-runs](sweep-over-two-variables-mixes-runs.md) | A nested loop over two variables formed one job of two runs |
+| [temporary-ipv6-address-ends-job](temporary-ipv6-address-ends-job.md) | A job ends when a temporary IPv6 address expires |
+| [tests-await-mpirun-with-open-fence](tests-await-mpirun-with-open-fence.md) | Two tests waited for an mpirun that hangs in its own ending |
 | [tests-race-with-unawaited-launchers](tests-race-with-unawaited-launchers.md) | Tests looked for leftover processes while a launcher was still ending |
 | [thread-given-mpi-comm-world-false-deadlock](thread-given-mpi-comm-world-false-deadlock.md) | A thread that was given `MPI_COMM_WORLD` passed for MPI's own, and a healthy job ended as a deadlock |
 | [thread-started-while-joining-false-deadlock](thread-started-while-joining-false-deadlock.md) | A thread that began during `Job()` was overlooked by the deadlock detector |
@@ -477,6 +609,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [timeline-of-next-container-run-is-stale](timeline-of-next-container-run-is-stale.md) | Under MPICH in a container, a new run left the old run's timeline in place |
 | [timeline-thread-keeps-failed-rank-alive](timeline-thread-keeps-failed-rank-alive.md) | With `--timeline`, a survivor whose last thread had ended never exited |
 | [timelines-side-by-side-lost-in-rank-containers](timelines-side-by-side-lost-in-rank-containers.md) | With a container for each rank under MPICH, jobs side by side erased each other's timelines |
+| [transpose-in-place-holds-back-error](transpose-in-place-holds-back-error.md) | A transpose in place held back its error, and took five times its memory |
 | [twin-launchers-run-on-both-sides-of-cut](twin-launchers-run-on-both-sides-of-cut.md) | If a launcher that is only cut off is started again, both sides of a cut could run the job |
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
 | [two-node-launcher-calls-finished-job-failed](two-node-launcher-calls-finished-job-failed.md) | In a job of two nodes, a replaced launcher still said that the finished job had failed |
@@ -485,7 +618,11 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [two-short-cuts-before-join-use-up-restart](two-short-cuts-before-join-use-up-restart.md) | Two short cuts before the ranks joined used up a restart |
 | [unconfirmed-decision-splits-survivors](unconfirmed-decision-splits-survivors.md) | A decision that awaited its confirmation split the survivors on a long path |
 | [unheard-node-0-uses-last-restart](unheard-node-0-uses-last-restart.md) | A plan that started no rank used the last restart, if its node 0 was slow |
+| [unpacked-backup-resumes-from-other-jobs-state](unpacked-backup-resumes-from-other-jobs-state.md) | A backup resumed from another job's state |
 | [unread-output-loses-restart](unread-output-loses-restart.md) | Output that nobody read cost a restart |
+| [until-done-requeues-whole-ensemble](until-done-requeues-whole-ensemble.md) | One member's time limit queued a whole array again |
+| [until-done-saves-nothing-under-export](until-done-saves-nothing-under-export.md) | Under `sbatch --export`, the example that queues itself saved nothing |
+| [until-done-stops-before-done](until-done-stops-before-done.md) | Slurm called an unfinished run COMPLETED |
 | [unusable-interpreter-gives-status-1](unusable-interpreter-gives-status-1.md) | An interpreter that may not be executed gave status 1 |
 | [unused-dead-link-ends-job](unused-dead-link-ends-job.md) | A dead link that no call needed ended the job |
 | [upgrade-in-place-loses-checkpoint](upgrade-in-place-loses-checkpoint.md) | After an upgrade in place, a restarted job began at step 0 |
@@ -497,10 +634,15 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [verdict-on-dead-link-starts-afresh](verdict-on-dead-link-starts-afresh.md) | A cut during the verdict on a dead link put the error off to 7.7 s |
 | [very-late-strays-put-off-error](very-late-strays-put-off-error.md) | A few datagrams that strayed for over 30 s put off an error by 15 s |
 | [votes-of-many-plans-taken-for-dead-link](votes-of-many-plans-taken-for-dead-link.md) | The votes of many started plans kept a small socket full, and a live link was taken for dead |
+| [wait-for-restored-checkpoint-gives-false](wait-for-restored-checkpoint-gives-false.md) | `wait_for_disk` is false for a checkpoint that came from the disk |
 | [wait-until-sees-store-late](wait-until-sees-store-late.md) | `wait_until` saw another thread's store after 280 ms, not 100 |
 | [waitall-fails-beside-persistent-allreduce](waitall-fails-beside-persistent-allreduce.md) | MPI_Waitall failed beside a persistent collective of MPICH's |
 | [waitall-hides-fault](waitall-hides-fault.md) | MPI_Waitall and MPI_Testall hid a failed request behind one of MPI's |
 | [wary-launchers-wait-for-ever](wary-launchers-wait-for-ever.md) | Two launchers that had each seen an earlier run waited for each other for ever |
 | [woken-node-ends-restart-with-success](woken-node-ends-restart-with-success.md) | A woken launcher ended a running restart with status 0 |
+| [woken-rank-reads-freed-array](woken-rank-reads-freed-array.md) | A rank that woke from a pause read an array that its owner had freed |
 | [wrapped-rank-killed-in-its-grace](wrapped-rank-killed-in-its-grace.md) | A program inside a wrapper was killed 3 s into its grace |
 | [wrapper-that-exits-0-loses-grace-with-status-0](wrapper-that-exits-0-loses-grace-with-status-0.md) | A wrapper that exited with 0 had its program killed, with status 0 |
+| [writer-killed-in-restore-is-not-replaced](writer-killed-in-restore-is-not-replaced.md) | A writer that is killed in a restore is not replaced |
+| [writer-lost-near-the-end-drops-last-checkpoint](writer-lost-near-the-end-drops-last-checkpoint.md) | A writer that is lost near the end drops the last checkpoint |
+| [writer-that-fails-to-start-is-never-retried](writer-that-fails-to-start-is-never-retried.md) | A writer that fails to start is never tried again |

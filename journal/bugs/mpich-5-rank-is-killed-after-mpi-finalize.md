@@ -1,0 +1,11 @@
+# Under MPICH 5, a rank is ended in its output after `MPI_Finalize`
+
+**Open in part.** The job [now restarts](crash-before-mpi-finalize-forfeits-checkpoint.md). Without `--max-restarts` the output stays cut.
+
+**Found by** an independent tester (a model).
+
+**How it shows.** All ranks have returned from `MPI_Finalize`, and an idle one dies. The launcher ends rank 0 as it writes the result.
+
+**Cause.** To the launcher, [the rank is still within MPI](mpich-5-exec-after-finalize-reruns-job.md).
+
+**Test.** None, since CI lacks MPICH 5.
