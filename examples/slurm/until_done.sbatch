@@ -33,7 +33,10 @@ job=$SLURM_JOB_ID
 [[ $job == "$SLURM_ARRAY_JOB_ID" ]] && job+=_$SLURM_ARRAY_TASK_ID
 
 time_is_up=
-trap 'time_is_up=yes; scancel --signal=TERM "$job"' USR1
+had_left=
+trap 'time_is_up=yes
+  timeout 10 landfall finished "$LANDFALL_CHECKPOINT_DIR" 2> /dev/null && had_left=yes
+  scancel --signal=TERM "$job"' USR1
 
 # In the background, since a shell runs no trap while it waits for a command.
 # With --export=ALL, ranks get the variables above, also under `sbatch --export`.
@@ -43,9 +46,9 @@ while kill -0 $step 2> /dev/null; do wait $step; done
 wait $step
 status=$?
 
-# A run that was told to end has not finished, even if its program then exited with 0.
-if [[ ! $time_is_up ]]; then
-  ((status == 0)) || exit $status
+# A run that was told to end before it left its job has not finished, even if it exited with 0.
+if [[ ! $time_is_up || ($had_left && $status == 0) ]]; then
+  [[ $status == 0 && -e $LANDFALL_CHECKPOINT_DIR ]] || exit $status
   landfall finished "$LANDFALL_CHECKPOINT_DIR"
   status=$?
   ((status == 1)) || exit $status

@@ -6,9 +6,9 @@
 
 **Cause.** Only a handler in `exit` took the mark back.
 
-**Fix.** Ranks tell their launcher of the mark, and of their exit with 0. The launcher takes the mark back if the run then fails, or its outcome is unknown. A script that fails after its program has succeeded leaves the mark, since the next member's claim needs it.
+**Fix.** Ranks tell their launcher of the mark, and of their exit with 0. The launcher takes the mark back if the program ends in any other way. A script that fails after its program has succeeded leaves the mark, since the next member's claim needs it.
 
-**Limits.** Under `mpirun` and `srun` no process of Landfall learns that a rank was killed after leaving, nor does any if all launchers are killed too. The refusal then advises `LANDFALL_RERUN=on`.
+**Limits.** Under `mpirun` and `srun` no process of Landfall learns that a rank was killed after leaving, nor does any if its machine is lost. The refusal then advises `LANDFALL_RERUN=on`.
 
 **Not chosen.** To mark the folder only at `exit(0)`. A program that ends with `_exit(0)` or `exec` would then never finish.
 

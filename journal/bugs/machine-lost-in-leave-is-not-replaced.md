@@ -9,7 +9,7 @@
 **Fix.** `leave` has two votes. The first waits for all ranks. Each then waits for the disk, and the second vote ends the job. A loss before that is an ordinary fault.
 
 **Not chosen.** The launchers could restart whenever a member is lost near the end. But they cannot tell a silent machine that never left from one that has written its results, so a finished job would run twice.
-A loss after the second vote therefore still fails the run, and the same line goes on from the disk.
+A loss after the second vote therefore still fails the run, and `LANDFALL_RERUN=on` goes on from the disk.
 
 **Cost.** One more vote in each `leave`. A machine that is paused beyond `--silence` while the last checkpoint is written now fails the attempt.
 

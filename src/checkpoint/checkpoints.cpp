@@ -135,7 +135,7 @@ bool Checkpoints::wait_for_disk() { return disk_ && confirmed_ && disk_->wait(*c
 
 void Checkpoints::end(bool is_finished) noexcept {
   // A Job that could not restore the run's checkpoint has not finished that run.
-  if (disk_) disk_->end(is_finished && confirmed_);
+  if (disk_) disk_->end(is_finished && (confirmed_ || disk_->has_found_nothing()));
 }
 
 void Checkpoints::catch_up() {

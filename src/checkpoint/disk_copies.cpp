@@ -155,7 +155,8 @@ std::optional<Offer> DiskCopies::load() {
     job_.world().allreduce(newest, Reduction::max);
     const auto [damaged, claim, sequence, id, step] = newest;
     has_met_damage |= damaged != 0;
-    if (claim == 0 && !has_met_damage) return std::nullopt;
+    has_found_nothing_ = claim == 0 && !has_met_damage;
+    if (has_found_nothing_) return std::nullopt;
     if (claim == 0) {
       const std::string loss = fmt::format(
           "every checkpoint in {} is damaged or missing. To begin afresh, choose another folder",

@@ -25,6 +25,7 @@ class DiskCopies {
   /// forgotten, the next checkpoint is taken for its restore, and is not written again.
   std::optional<Offer> load();
   bool has_loaded() const { return loaded_.has_value(); }
+  bool has_found_nothing() const { return has_found_nothing_; }
   void forget_loaded();
 
   /// Before `own` is changed, which holds this rank's piece of checkpoint `sequence`. If that is
@@ -68,6 +69,7 @@ class DiskCopies {
   std::optional<WriterLine> line_;
   bool is_open_ = false;
   bool has_ended_ = false;
+  bool has_found_nothing_ = false;
   bool is_marked_finished_ = false;
   bool is_checked_ = false;    ///< Whether check_nodes() has had its answer.
   bool awaits_claim_ = false;  ///< Node 0's writer has not answered kOpen.

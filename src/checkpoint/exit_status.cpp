@@ -28,7 +28,8 @@ void handle_exit(int status, void* /*argument*/) noexcept try {
   if (::getpid() != watch.process) return;
   const std::scoped_lock lock(watch.mutex);
   if (watch.marks.empty()) return;
-  status % 256 == 0 ? tell_launcher(kExitsWellRequest) : disk::revoke(watch.marks, watch.patience);
+  status % 256 == 0 ? tell_launcher(kExitsWellRequest)
+                    : disk::revoke(watch.marks, disk::kFailedFile, watch.patience);
 } catch (const std::bad_alloc&) {
   // The launcher goes by the rank's exit status.
 }

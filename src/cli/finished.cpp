@@ -12,9 +12,14 @@ int run_finished(const std::optional<std::string>& dir) {
   if (!dir) return has_last_program_finished() ? 0 : 1;
   if (dir->empty()) throw Error(Code::invalid_argument, "the folder's name is empty");
   disk::PosixStorage storage;
+  const auto jobs = disk::Folder::all_in(storage, std::filesystem::absolute(*dir),
+                                         [](const disk::DiskError& error) { throw error; });
+  if (jobs.empty())
+    throw Error(Code::invalid_argument,
+                fmt::format("no job has had '{}' as its --checkpoint-dir", *dir));
   int status = 0;
-  for (const disk::Folder& job : disk::Folder::all_in(storage, std::filesystem::absolute(*dir))) {
-    if (!job.has_unfinished_run()) continue;
+  for (const disk::Folder& job : jobs) {
+    if (job.is_finished()) continue;
     log_line("{} has not finished", disk::name_job(job.job_name()));
     status = 1;
   }

@@ -5,8 +5,8 @@
 
 namespace landfall {
 
-/// Tells a script what the exit status 0 of its program cannot. Returns 1 if `dir` holds the
-/// checkpoints of a run that has not finished. Without `dir` it asks the rank's launcher about the
+/// Tells a script what the exit status 0 of its program cannot. Returns 1 if `dir` holds a
+/// run that has not finished. Without `dir` it asks the rank's launcher about the
 /// last program.
 int run_finished(const std::optional<std::string>& dir);
 

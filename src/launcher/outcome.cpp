@@ -93,6 +93,8 @@ void Outcome::note_exit(int rank, int status) {
     return;
   }
   has_bad_exit_ = true;
+  was_a_rank_killed_ |=
+      !failed() && (is_crash(code) || (interrupt_ != 0 && code == kSignalStatus + interrupt_));
   a_rank_was_interrupted_ |= code == kSignalStatus + SIGINT || code == kSignalStatus + SIGTERM;
   if (!failed()) {
     note_error(describe_exit(rank, status));
@@ -175,7 +177,7 @@ RunEnd Outcome::end(int ranks, bool is_on_trial) const {
                                        (is_marked && interrupt_ != 0),
                     .has_failed = failed(),
                     .is_in_mpi = !in_mpi_.empty(),
-                    .may_rerun = may_rerun_ && !has_given_up_,
+                    .may_rerun = may_rerun_ && was_a_rank_killed_,
                     .is_on_trial = is_on_trial});
 }
 
@@ -185,9 +187,8 @@ bool Outcome::has_program_finished(int rank) const {
          have_left_.contains(rank);
 }
 
-disk::FinishedMarks Outcome::doubtful_marks() const {
-  const bool has_script_failed = has_bad_exit_ || !stragglers_.empty();
-  return has_script_failed && may_spoil_mark_.empty() ? disk::FinishedMarks{} : marks_;
+disk::FinishedMarks Outcome::false_marks() const {
+  return may_spoil_mark_.empty() ? disk::FinishedMarks{} : marks_;
 }
 
 void Outcome::note_straggler(int rank) {

@@ -79,8 +79,9 @@ class Outcome {
   bool is_a_rank_leaving() const { return !leaving_.empty(); }
   /// Whether the rank has left a Job since MPI_Init, and has yet to finalize.
   bool has_left_within_mpi(int rank) const { return left_within_mpi_.contains(rank); }
-  /// Those that are false unless the run succeeds. They stay if a script has gone on from them.
-  disk::FinishedMarks doubtful_marks() const;
+  /// Once the ranks are gone, those of a program that has failed here. A doubt is not enough,
+  /// since another launcher may have reported success.
+  disk::FinishedMarks false_marks() const;
 
   /// Whether a rank has died of SIGINT or SIGTERM, which somebody must have sent.
   bool a_rank_was_interrupted() const { return a_rank_was_interrupted_; }
@@ -142,6 +143,7 @@ class Outcome {
   std::set<int> ended_alone_;  ///< Nodes where a rank surely knew of none when it ended.
   bool a_rank_was_interrupted_ = false;
   bool has_bad_exit_ = false;
+  bool was_a_rank_killed_ = false;  ///< And that was the first failure.
   bool has_unheard_node_ = false;
   std::set<int> have_left_;
   std::set<int> leaving_;

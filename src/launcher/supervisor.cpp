@@ -76,7 +76,7 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
     if (is_over()) break;
   }
   if (!outcome_.failed()) return 0;
-  disk::revoke(outcome_.doubtful_marks(), disk::patience_of(settings_));
+  disk::revoke(outcome_.false_marks(), disk::kKilledFile, disk::patience_of(settings_));
   log_line("{}", outcome_.summary());
   return outcome_.exit_status();
 }

@@ -30,6 +30,13 @@ class Requeues(SlurmTest):
         self.assertIn("state=COMPLETED", text)
         self.assertEqual(text.count("restored 4 whole"), 2, text)
 
+    def test_one_that_had_left_by_then_does_not_run_again(self):
+        text = self.run_task("exec saving_rank block_sigterm save=3 leave say=left "
+                             '$([ "$SLURM_RESTART_COUNT" ] || echo await_sigterm)',
+                             meanwhile=after(": left", 2, "scancel -b -s USR1 1"))
+        self.assertIn("state=COMPLETED", text)
+        self.assertEqual(text.count(": left"), 2, text)
+
     def test_shifts_go_on_under_export_and_fail_once_the_allocations_are_used_up(self):
         text = self.run_task("exec saving_rank restore save=3 unfinished",
                              "--export=PATH,MOST_ALLOCATIONS=2")

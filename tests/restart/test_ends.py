@@ -111,13 +111,25 @@ class Faults(EndTest):
                 self.assertNotIn("restart", job.text)
                 self.assert_restores(1)
 
-    def test_so_it_does_after_a_machine_is_lost_then(self):
+    def test_a_run_whose_outcome_is_unknown_goes_on_only_on_the_users_word(self):
         first, _ = self.named_machines("save=1 leave say=ready await_file=never@1",
                                        "--max-restarts 1")
         self.lose(1)
         self.await_end_of_all()
         self.assertIn("outcome is unknown", first.text)
-        self.assert_restores(1)
+        self.assert_refuses("holds a finished run.*LANDFALL_RERUN=on")
+        self.assert_restores(1, env={"LANDFALL_RERUN": "on"})
+
+    def test_a_job_that_was_killed_after_leaving_does_not_hold_up_the_next(self):
+        self.fails(self.saver("--nodes 2", "save=1 leave raise=15"))
+        self.assertIn("restored nothing", self.run_saver("--nodes 2", "restore", name="ice"))
+
+    def test_an_error_after_leaving_brings_no_restart_from_another_launcher(self):
+        jobs = self.machines("say=ready leave exit=7@0 await_file=never",
+                             "--max-restarts 1 --grace 0s", ("env", "LANDFALL_RERUN=on"))
+        self.await_end_of_all()
+        self.fails(jobs[0], status=7)
+        self.assertEqual(jobs[0].text.count("ready"), 1)
 
     def test_a_failure_takes_back_the_marks_of_all_jobs_that_ran_together(self):
         for end in ("exit_in_order=3", "raise=9"):
@@ -179,7 +191,8 @@ class Scripts(EndTest):
         self.assert_all_members_run()
 
     def test_a_folder_tells_whether_its_runs_have_finished(self):
-        for steps, status in (("barrier", 0), ("save=1 unfinished", 1), ("restore", 0)):
+        for steps, status in (("barrier", 2), ("restore unfinished", 1), ("restore", 0),
+                              ("save=1 unfinished", 1), ("restore", 0)):
             self.run_saver("--nodes 2", steps)
             self.assertEqual(self.start(LANDFALL, "finished", self.dir).finish(), status, steps)
 

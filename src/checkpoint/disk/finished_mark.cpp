@@ -15,15 +15,15 @@ void warn(std::string_view cause) {
 
 }  // namespace
 
-std::future<void> begin_revoking(const FinishedMarks& marks) try {
+std::future<void> begin_revoking(const FinishedMarks& marks, const char* file) try {
   if (marks.empty()) return {};
-  std::packaged_task<void()> task([marks] {
+  std::packaged_task<void()> task([marks, file] {
     for (const auto& [id, mark] : marks) {
       try {
         PosixStorage storage;
         Tenancy tenancy({storage, mark.root, mark.name},
                         {.owner = {}, .id = id, .host = {}, .boot = {}});
-        tenancy.mark_failed();
+        tenancy.mark_failed(file);
       } catch (const std::exception& error) {
         warn(error.what());
       }
@@ -37,8 +37,8 @@ std::future<void> begin_revoking(const FinishedMarks& marks) try {
   return {};
 }
 
-void revoke(const FinishedMarks& marks, Duration patience) {
-  const std::future<void> done = begin_revoking(marks);
+void revoke(const FinishedMarks& marks, const char* file, Duration patience) {
+  const std::future<void> done = begin_revoking(marks, file);
   if (done.valid() && done.wait_for(patience) != std::future_status::ready)
     warn(marks.begin()->second.root + " does not answer");
 }

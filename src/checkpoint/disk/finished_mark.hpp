@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.hpp"
+#include "checkpoint/disk/folder.hpp"
 
 namespace landfall::disk {
 
@@ -20,8 +21,9 @@ struct FinishedMark {
 using FinishedMarks = std::map<std::uint64_t, FinishedMark>;
 
 /// On a thread of its own, which prints any error. A later Job's claim is left as it is.
-std::future<void> begin_revoking(const FinishedMarks& marks);
+/// `file` is as in Tenancy::mark_failed.
+std::future<void> begin_revoking(const FinishedMarks& marks, const char* file);
 /// A stalled disk must not keep the process from ending.
-void revoke(const FinishedMarks& marks, Duration patience);
+void revoke(const FinishedMarks& marks, const char* file, Duration patience);
 
 }  // namespace landfall::disk

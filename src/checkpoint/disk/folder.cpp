@@ -111,7 +111,7 @@ std::optional<std::string> Folder::taken_mark(std::uint64_t number) const {
   return std::nullopt;
 }
 
-bool Folder::is_finished() const {
+bool Folder::has_reached_end() const {
   const std::uint64_t last = last_claim();
   if (const auto mark = taken_mark(last)) return mark->find(kFinishedInfix) != std::string::npos;
   return claim_has(last, kFinishedFile) && !claim_has(last, kFailedFile);

@@ -35,6 +35,8 @@ inline constexpr std::string_view kTakenPrefix = "taken-by-";
 inline constexpr std::string_view kFinishedInfix = "-finished-";
 /// Beside kFinishedFile, it says that the run then failed.
 inline constexpr const char* kFailedFile = "failed";
+/// The same, from a launcher, for a program that did not live to exit with 0.
+inline constexpr const char* kKilledFile = "killed";
 /// Begins the name of what is being written or removed.
 inline constexpr std::string_view kScratchPrefix = "tmp-";
 
@@ -76,8 +78,11 @@ class Folder {
   bool claim_has(std::uint64_t number, const char* file) const;
   /// The name that begins with kTakenPrefix, if the claim has one.
   std::optional<std::string> taken_mark(std::uint64_t number) const;
-  bool is_finished() const;
-  bool has_unfinished_run() const { return !is_finished() && has_sealed(); }
+  /// Whether its run has finished, or has been killed after leaving.
+  bool has_reached_end() const;
+  bool is_finished() const {
+    return has_reached_end() && (taken_mark(last_claim()) || !claim_has(last_claim(), kKilledFile));
+  }
   /// Whether it has or had a record, which it gets only once all its parts are synced.
   bool is_sealed(const Key& key) const;
   /// Also if all of them have since been lost.

@@ -190,7 +190,8 @@ void Tenancy::check_neighbours() const {
                               above.root().string()));
   }
   for (const Folder& other : Folder::all_in(folder_.storage(), folder_.root())) {
-    if (other.path() == folder_.path() || !other.has_unfinished_run()) continue;
+    // A program may be killed on its way from one job to the next, and then skips the first.
+    if (other.path() == folder_.path() || other.has_reached_end() || !other.has_sealed()) continue;
     throw Refusal(fmt::format(
         "{} belongs to another job: {} has not finished, and this is {}. Give each job its own "
         "folder",
@@ -295,14 +296,14 @@ std::string Tenancy::finished_suffix() const {
   return fmt::format("{}{:016x}", kFinishedInfix, claim_.id);
 }
 
-void Tenancy::mark_failed() {
+void Tenancy::mark_failed(const char* file) {
   const std::uint64_t number = find() ? number_ : newest_number();
   const Path claim = folder_.path_of_claim(number);
   const std::string mark = folder_.taken_mark(number).value_or("");
   if (mark.ends_with(finished_suffix())) {
     folder_.storage().rename(claim / mark, claim / mark.substr(0, mark.find(kFinishedInfix)));
   } else if (is_held()) {
-    folder_.storage().create(claim / kFailedFile);
+    folder_.storage().create(claim / file);
   } else {
     return;
   }

@@ -51,7 +51,8 @@ class Tenancy {
   bool can_mark_finished() const { return is_held() || has_displaced_; }
   void release(bool is_finished) const;
   /// Needs only the claim's id. Overrules release(true), whether that comes before or after.
-  void mark_failed();
+  /// `file` is kFailedFile or kKilledFile.
+  void mark_failed(const char* file);
   /// Before take(). The user knows that the run is not done, whatever its folder says.
   void allow_rerun(bool allows) { may_rerun_ = allows; }
 

@@ -129,7 +129,7 @@ class Restarter {
     record_.reset();  // Before the port is free for that one.
     if (mesh_) mesh_->finish();
     if (phase() != LauncherPhase::succeeded)
-      disk::revoke(doubtful_marks_, disk::patience_of(settings_));
+      disk::revoke(false_marks_, disk::kKilledFile, disk::patience_of(settings_));
     return conclude();
   }
 
@@ -390,8 +390,8 @@ class Restarter {
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
     // A restart that goes back to the disk must not find the run finished.
-    doubtful_marks_ = outcome.doubtful_marks();
-    if (outcome.failed()) disk::begin_revoking(doubtful_marks_);
+    false_marks_ = outcome.false_marks();
+    disk::begin_revoking(false_marks_, disk::kKilledFile);
     // The job restored before it moved, so one that does not now has given up.
     if (would_undo_move()) checkpoints_.forget_leave();
     const RunEnd end = outcome.end(ranks, would_undo_move());
@@ -468,7 +468,7 @@ class Restarter {
   std::vector<std::pair<LauncherId, Fields>> early_;
   StatusReader reader_{rules_.places, launchers()};
   std::shared_ptr<const Roll> announced_roll_;
-  disk::FinishedMarks doubtful_marks_;  ///< Of the last attempt here.
+  disk::FinishedMarks false_marks_;  ///< Of the last attempt here.
   Time next_advice_;
   bool wait_is_endless_ = false;
   int interrupt_ = 0;
