@@ -70,7 +70,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [static-word-may-be-stored-twice](static-word-may-be-stored-twice.md) | A put to a static variable may store a word in parts, or twice |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
-| [two-jobs-get-one-mpi-name](two-jobs-get-one-mpi-name.md) | Two jobs with one run id get one name in MPI |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
@@ -143,6 +142,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [ctrl-c-misses-wrapped-ranks](ctrl-c-misses-wrapped-ranks.md) | Ctrl-C did not reach a rank in another process group |
 | [cut-in-leave-forfeits-checkpoint](cut-in-leave-forfeits-checkpoint.md) | A cut in `leave` cost the only job its checkpoint |
 | [cut-makes-early-launcher-suspect](cut-makes-early-launcher-suspect.md) | After a cut had ended a run, the early launcher was taken for a rebooted one |
+| [cut-off-launcher-unfinishes-successful-run](cut-off-launcher-unfinishes-successful-run.md) | A launcher that was cut off took back the mark of a successful run |
 | [cut-off-spare-serves-next-run](cut-off-spare-serves-next-run.md) | A spare that was cut off as a run began stood in for a node of the next |
 | [damaged-checkpoint-is-reported-as-on-disk](damaged-checkpoint-is-reported-as-on-disk.md) | A later writer takes a damaged checkpoint for a whole one |
 | [damaged-memory-hides-good-disk](damaged-memory-hides-good-disk.md) | Damaged memory hid a good disk |
@@ -182,6 +182,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [failed-mpi-run-counts-as-finished](failed-mpi-run-counts-as-finished.md) | A run that the launcher had ended counted as finished |
 | [failed-reallocate-has-moved-the-block](failed-reallocate-has-moved-the-block.md) | `reallocate_bytes` threw after it had moved the block |
 | [failed-reallocate-kills-plans](failed-reallocate-kills-plans.md) | A failed `reallocate_bytes` made the block's plans unusable |
+| [failed-run-is-rerun-on-two-launchers](failed-run-is-rerun-on-two-launchers.md) | Under `LANDFALL_RERUN`, an error after leaving used up the restarts |
 | [failed-sync-keeps-later-checkpoints-off-disk](failed-sync-keeps-later-checkpoints-off-disk.md) | One failed sync keeps all later checkpoints off the disk |
 | [failure-among-many-requests-comes-late](failure-among-many-requests-comes-late.md) | With many thousands of requests in progress, `MPI_Waitall` reports a fault after more than 5 s |
 | [farewell-makes-dead-link-error-late](farewell-makes-dead-link-error-late.md) | A dropped plan's farewell put off the error for a dead link |
@@ -190,6 +191,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [finished-job-is-called-failed](finished-job-is-called-failed.md) | A twin that comes during a short cut makes a finished job fail |
 | [finished-jobs-checkpoint-ends-next-job](finished-jobs-checkpoint-ends-next-job.md) | The loss of a skipped job's checkpoint ended the next job |
 | [finished-program-keeps-its-memory](finished-program-keeps-its-memory.md) | The launcher kept a finished program's whole heap |
+| [finished-says-yes-to-unfinished-run](finished-says-yes-to-unfinished-run.md) | `landfall finished` exited with 0 where it had found nothing |
 | [firewall-on-probes-waits-for-ever](firewall-on-probes-waits-for-ever.md) | Launchers waited for ever once a firewall began to drop their probes |
 | [first-checkpoint-misses-root-of-fortran-units](first-checkpoint-misses-root-of-fortran-units.md) | A first checkpoint failed beside a thread that opens and closes Fortran units |
 | [flap-at-first-fabric-write-ends-job](flap-at-first-fabric-write-ends-job.md) | A flap at a link's first write ends a job on the fabric |
@@ -538,6 +540,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shutdown-before-last-restart-begins-ends-job](shutdown-before-last-restart-begins-ends-job.md) | A shutdown before the last restart had begun ended the job |
 | [shutdown-on-shared-link-loses-checkpoint](shutdown-on-shared-link-loses-checkpoint.md) | Launchers that handed on their pieces over a slow link were taken for lost |
 | [signal-in-checkpoint-drops-output](signal-in-checkpoint-drops-output.md) | A signal during a checkpoint's flush dropped the buffer |
+| [sigterm-in-next-job-unfinishes-the-last](sigterm-in-next-job-unfinishes-the-last.md) | A signal between a program's two jobs stranded its run |
 | [sigterm-with-model-on-a-thread-runs-on-without-disk](sigterm-with-model-on-a-thread-runs-on-without-disk.md) | After SIGTERM, a model on a thread runs on without the disk |
 | [sixth-rendezvous-address-never-tried](sixth-rendezvous-address-never-tried.md) | The sixth address of the rendezvous name was never tried |
 | [skipped-member-passes-checkpoint-on](skipped-member-passes-checkpoint-on.md) | A member restored the checkpoint of a finished member that the script skipped |
@@ -621,6 +624,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [unpacked-backup-resumes-from-other-jobs-state](unpacked-backup-resumes-from-other-jobs-state.md) | A backup resumed from another job's state |
 | [unread-output-loses-restart](unread-output-loses-restart.md) | Output that nobody read cost a restart |
 | [until-done-requeues-whole-ensemble](until-done-requeues-whole-ensemble.md) | One member's time limit queued a whole array again |
+| [until-done-runs-finished-job-twice](until-done-runs-finished-job-twice.md) | The example that queues itself ran a finished job twice |
 | [until-done-saves-nothing-under-export](until-done-saves-nothing-under-export.md) | Under `sbatch --export`, the example that queues itself saved nothing |
 | [until-done-stops-before-done](until-done-stops-before-done.md) | Slurm called an unfinished run COMPLETED |
 | [unusable-interpreter-gives-status-1](unusable-interpreter-gives-status-1.md) | An interpreter that may not be executed gave status 1 |
