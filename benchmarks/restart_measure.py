@@ -79,7 +79,7 @@ class Job:
                 f"{options.bin}/restart-bench --state {options.state} --for-ever 20")
         with self.log.open("a") as output:
             subprocess.Popen(line.split(), stdout=output, stderr=output,
-                             env={**os.environ, "LANDFALL_TOKEN": "benchmark",
+                             env={**os.environ, "LANDFALL_TOKEN": "a benchmark",
                                   "LANDFALL_RUN_ID": f"benchmark-{os.getpid()}"})
 
     def await_event(self, event: str, after: float) -> float:

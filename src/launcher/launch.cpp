@@ -28,10 +28,14 @@ std::optional<Meeting> take_meeting(const Launch& launch, const Settings& settin
   const auto token = environment_value(kTokenVariable);
   ::unsetenv(kTokenVariable);
   if (!launch.seat) return std::nullopt;
-  if (!token) {
-    throw Error(Code::invalid_argument,
-                "joining across machines needs the same secret in LANDFALL_TOKEN on each. Make one "
-                "with: head -c 24 /dev/urandom | base64");
+  // Anybody who can call a launcher can try guesses.
+  constexpr std::size_t kShortestToken = 10;
+  if (!token || token->size() < kShortestToken) {
+    throw Error(
+        Code::invalid_argument,
+        fmt::format("joining across machines needs the same secret of at least {} characters in "
+                    "LANDFALL_TOKEN on each. Make one with: head -c 24 /dev/urandom | base64",
+                    kShortestToken));
   }
   const Duration timeout = settings.startup_timeout;
   Meeting meeting{resolve_endpoint(launch.seat->rendezvous,

@@ -28,7 +28,7 @@ done
 
 launchers=()
 for node in 2 1 0; do
-  LANDFALL_TOKEN=bridge ip netns exec "node$node" "$landfall" "$command" --nodes 3 --run-id bridge \
+  LANDFALL_TOKEN=on-a-bridge ip netns exec "node$node" "$landfall" "$command" --nodes 3 --run-id bridge \
     --ranks-per-node 2 --node-rank "$node" --rendezvous 10.20.30.1:7400 "$@" &
   launchers+=($!)
 done

@@ -143,7 +143,7 @@ class Starts(HostsTest):
     def test_keep_the_token_out_of_arguments_and_environments(self):
         self.set_carrier('echo "$@" >> seen; env >> seen')
         job = self.on_hosts("--hosts a,b", GATHER, "block", "say=ready", "await_signal",
-                            env={"LANDFALL_TOKEN": "sesame"})
+                            env={"LANDFALL_TOKEN": "open sesame"})
         job.await_text("ready", 2)
         for pid in set(self.processes()) - {job.process.pid}:
             self.assertNotIn("sesame",

@@ -68,6 +68,11 @@ class BadInput(LaunchTest):
                 self.fails(self.start(LANDFALL, *line.split()), cause, status=2)
         self.assertFalse((self.folder / "ran").exists())
 
+    def test_a_short_token_is_refused(self):
+        self.fails(self.launch_node(0, "--nodes 1", "true", token="123456789"),
+                   "at least 10 characters", status=2)
+        self.succeeds(self.launch_node(0, "--nodes 1", "true", token="1234567890"))
+
     def test_a_bad_variable_is_named(self):
         self.fails(self.launch("", "true", env={"LANDFALL_MTU": "big"}), "LANDFALL_MTU: 'big'")
 

@@ -451,7 +451,8 @@ class Slurm(SlurmTest):
         text = self.in_slurm("unshare --mount sh submit")
         self.assertEqual(text.count("110000\n"), 3, text)
 
-    LAUNCHER = "env LANDFALL_TOKEN=t landfall run --nodes 2 --rendezvous one:7400 --node-rank"
+    LAUNCHER = ("env LANDFALL_TOKEN=open-sesame landfall run --nodes 2 --rendezvous one:7400 "
+                "--node-rank")
 
     def test_a_step_names_the_run_of_its_tasks_but_not_of_their_children(self):
         line = f"{self.LAUNCHER} $SLURM_NODEID stepping_rank 1"

@@ -109,7 +109,7 @@ class Meeting(RendezvousTest):
     def test_names_a_bad_address(self):
         for address in ("127.0.0.1", ":7400", "127.0.0.1:0", "127.0.0.1:http"):
             job = self.start(LANDFALL, "run", "--node-rank", 0, "--rendezvous", address, "true",
-                             env={"LANDFALL_TOKEN": "t"})
+                             env={"LANDFALL_TOKEN": "open sesame"})
             self.fails(job, "--rendezvous", status=2)
 
     def test_names_both_layouts_when_they_differ(self):
@@ -148,7 +148,7 @@ class Suspensions(JoinTest):
         self.addCleanup(relay.close)
         jobs = [self.start(LANDFALL, "run", "--nodes", 3, "--node-rank", node, "--rendezvous",
                            f"127.0.0.1:{self.port + node // 2}", *LATE_RANK,
-                           env={"LANDFALL_TOKEN": "t"}) for node in range(3)]
+                           env={"LANDFALL_TOKEN": "open sesame"}) for node in range(3)]
         for job in jobs:
             job.await_text("ready")
         relay.is_open.clear()
@@ -190,7 +190,7 @@ class Names(JoinTest):
             wait $!"""
         for options in ("", "--max-restarts 1"):
             self.succeeds(self.start(*sandbox, "sh", "-ec", script, "sh", options,
-                                     env={"LANDFALL_TOKEN": "t", "RESOLV_MULTI": "on"}))
+                                     env={"LANDFALL_TOKEN": "open sesame", "RESOLV_MULTI": "on"}))
 
     def test_are_awaited_beyond_a_suspension(self):
         sandbox = ["unshare", "--map-root-user", "--net", "--mount"]
@@ -202,7 +202,7 @@ class Names(JoinTest):
             mount --bind hosts /etc/hosts; mount --bind sources /etc/nsswitch.conf
             ip link set lo up
             exec {LANDFALL} run --node-rank 0 --rendezvous head:7400 \\
-                --startup-timeout {SHORT_TIMEOUT} true""", env={"LANDFALL_TOKEN": "t"})
+                --startup-timeout {SHORT_TIMEOUT} true""", env={"LANDFALL_TOKEN": "open sesame"})
         job.await_text("waiting for it")
         self.suspend_all()
         (self.folder / "hosts").write_text("127.0.0.1 head\n")
@@ -228,7 +228,7 @@ class Names(JoinTest):
             run="{LANDFALL} run --nodes 2 --startup-timeout 40s"
             $run --node-rank 0 --rendezvous 127.0.0.1:7400 true &
             {sys.executable} with_deaf_server.py $run --node-rank 1 --rendezvous head:7400 true
-            wait $!""", env={"LANDFALL_TOKEN": "t", "RES_OPTIONS": "timeout:6 attempts:1",
+            wait $!""", env={"LANDFALL_TOKEN": "open sesame", "RES_OPTIONS": "timeout:6 attempts:1",
                              "LOCALDOMAIN": "."}))
 
     def test_with_several_addresses_are_tried_in_turn(self):
@@ -249,7 +249,7 @@ class Outsiders(RendezvousTest):
                 connection.sendall(data)
         for _ in range(400):
             self.addCleanup(socket.create_connection(("127.0.0.1", self.port)).close)
-        wrong = self.launch_node(1, "--nodes 2", "true", token="a guess")
+        wrong = self.launch_node(1, "--nodes 2", "true", token="a bad guess")
         self.fails(wrong, "different LANDFALL_TOKEN")
         self.assertNotIn("a guess", wrong.text)
 
@@ -294,7 +294,7 @@ class Losses(RendezvousTest):
         self.addCleanup(relay.close)
         jobs = [self.start(LANDFALL, "run", "--nodes", 3, "--node-rank", node, "--rendezvous",
                            f"127.0.0.1:{self.port + min(node, 1)}", GATHER, "say=ready",
-                           "await_file=go", "gather=3000", env={"LANDFALL_TOKEN": "t"})
+                           "await_file=go", "gather=3000", env={"LANDFALL_TOKEN": "open sesame"})
                 for node in range(3)]
         for job in jobs:
             job.await_text("ready")
@@ -331,7 +331,8 @@ class Endings(RendezvousTest):
     def start_with_a_late_node(self, late, *steps, ports=(0, 0, 0)):
         jobs = [self.start(LANDFALL, "run", "--nodes", 3, "--node-rank", node, "--rendezvous",
                            f"127.0.0.1:{self.port + ports[node]}", GATHER, "gather=1", "say=ready",
-                           f"await_file=go{late}@{late}", *steps, env={"LANDFALL_TOKEN": "t"})
+                           f"await_file=go{late}@{late}", *steps,
+                           env={"LANDFALL_TOKEN": "open sesame"})
                 for node in range(3)]
         for job in jobs:
             job.await_text("ready")
@@ -399,7 +400,7 @@ class Endings(RendezvousTest):
         jobs = [self.start(LANDFALL, "run", "--nodes", 2, "--node-rank", node, "--rendezvous",
                            f"127.0.0.1:{self.port + node}", "sh", "-c", helper, "sh", GATHER,
                            "gather=1", "say=ready", "sleep=19s", "say=finished",
-                           env={"LANDFALL_TOKEN": "t"}) for node in range(2)]
+                           env={"LANDFALL_TOKEN": "open sesame"}) for node in range(2)]
         jobs[1].await_text("ready")
         relay.server.shutdown(socket.SHUT_RDWR)
         relay.break_connections()

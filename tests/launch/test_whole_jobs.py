@@ -126,7 +126,7 @@ class Refusals(LaunchTest):
 class Limits(LaunchTest):
     def run_after(self, setup, options, *wrapper):
         return self.start(*wrapper, "sh", "-c", f'{setup} && exec "$@"', "sh", LANDFALL, "run",
-                          *options.split(), "--", STEPPER, 1, env={"LANDFALL_TOKEN": "t"})
+                          *options.split(), "--", STEPPER, 1, env={"LANDFALL_TOKEN": "open sesame"})
 
     def test_a_job_runs_or_names_the_limit_on_descriptors(self):
         for limit in range(10, 40):

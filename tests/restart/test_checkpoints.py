@@ -366,7 +366,7 @@ class Limits(LaunchTest):
         }.items():
             with self.subTest(line):
                 job = self.start(LANDFALL, "run", *line.split(), "true",
-                                 env={"LANDFALL_TOKEN": "t"})
+                                 env={"LANDFALL_TOKEN": "open sesame"})
                 self.fails(job, cause, status=2)
 
     def test_a_program_that_always_fails_stops_at_the_limit(self):
@@ -529,7 +529,7 @@ class Meeting(LaunchTest):
         jobs[0].await_text("saved")
         jobs[2].process.terminate()
         jobs.pop().finish()
-        self.fails(self.launch_node(2, self.OPTIONS, "true", token="a guess"), "LANDFALL_TOKEN")
+        self.fails(self.launch_node(2, self.OPTIONS, "true", token="a bad guess"), "LANDFALL_TOKEN")
         self.fails(self.launch_node(2, "--nodes 3", "true"), "disagree", "--max-restarts 1")
         self.fails(self.launch_node(1, self.OPTIONS, "true"), "already in use")
         jobs.append(self.launch_node(2, self.OPTIONS, *steps))

@@ -141,7 +141,7 @@ class EarlySuccessors(RunTest):
         fault = "sleep=600@1" if is_killed else "raise=9@1"
         steps = ("barrier", "say=ready", fault, f"await_file={go}#1" if options else
                  f"await_file={go}", "barrier")
-        old = [self.run_node(node, options, "one", *steps) for node in (0, 1)]
+        old = [self.run_node(node, options, "secret one", *steps) for node in (0, 1)]
         if is_killed:
             old[1].await_text("ready")
             old[1].process.kill()
@@ -155,16 +155,16 @@ class EarlySuccessors(RunTest):
             self.succeeds(job)
 
     def test_wait_with_another_token(self):
-        self.follow("", "", "two")
+        self.follow("", "", "secret two")
 
     def test_wait_with_another_token_for_a_run_with_restarts(self):
-        self.follow("--max-restarts 1", "", "two")
+        self.follow("--max-restarts 1", "", "secret two")
 
     def test_wait_with_another_layout_for_a_run_with_restarts(self):
-        self.follow("--max-restarts 1", "--ranks-per-node 2", "one")
+        self.follow("--max-restarts 1", "--ranks-per-node 2", "secret one")
 
     def test_wait_with_another_id_in_place_of_a_killed_launcher(self):
-        self.follow("", "--run-id next", "one", is_killed=True)
+        self.follow("", "--run-id next", "secret one", is_killed=True)
 
 
 class LostRuns(RunTest):
