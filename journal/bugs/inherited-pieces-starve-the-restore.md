@@ -10,6 +10,9 @@
 
 **Not mended.** An heir cannot know how much memory the program needs. One that takes the pieces of many nodes may still leave too little.
 
+`restart.room.SoleHeirs` then failed in 12 of 29 runs. A piece that stayed in an inherited file came back from the restore under another descriptor, so the rest of that file was never freed.
+The launcher now knows inherited files by their inode, as it does the others.
+
 **Cost.** If that one copy is damaged before the restore, no other stands in. A restore takes one round for each piece that one rank has to pass on.
 
 **Test.** `restart.room.SoleHeirs`.

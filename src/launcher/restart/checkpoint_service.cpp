@@ -121,8 +121,13 @@ void CheckpointService::trim_if(const std::function<bool(const File&)>& is_unuse
 
 void CheckpointService::inherit(const std::vector<Bequest>& bequests) {
   ledger_.inherit(bequests);
-  trim_if(
-      [&](const File& file) { return !bequests.empty() && file == bequests.front().held.file; });
+  if (bequests.empty()) return;
+  const File& arrived = bequests.front().held.file;
+  // A restore hands the file back, and it must then be known as the same.
+  struct stat status {};
+  ::fstat(arrived->get(), &status);
+  files_[status.st_ino] = arrived;
+  trim_if([&](const File& file) { return file == arrived; });
 }
 
 void CheckpointService::watch_files(const CheckpointId& origin) {
