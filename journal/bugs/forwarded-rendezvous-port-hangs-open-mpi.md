@@ -6,7 +6,7 @@
 
 **Cause.** Each launcher hashed its own port number into the PMIx namespace.
 
-**Fix.** Only the run id and the count of restarts name it.
+**Fix.** [Node 0 draws the name](two-jobs-get-one-mpi-name.md), and sends it with the word to start.
 
 **Cost.** None.
 

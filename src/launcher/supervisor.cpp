@@ -196,8 +196,8 @@ void Supervisor::kill_ranks(Time now) {
 }
 
 void Supervisor::handle(const Fields& message) {
-  if (is_message(message, message::kStart, 1)) {
-    if (!started_ && !outcome_.failed()) start_ranks(message[1]);
+  if (is_message(message, message::kStart, 2)) {
+    if (!started_ && !outcome_.failed()) start_ranks(message[1], message[2]);
   } else if (is_message(message, message::kAnswer, 1)) {
     gather_.answer(message[1]);
   } else if (is_message(message, message::kClosed, 1)) {
@@ -209,16 +209,15 @@ void Supervisor::handle(const Fields& message) {
   }
 }
 
-void Supervisor::start_ranks(const std::string& route) {
+void Supervisor::start_ranks(const std::string& route, const std::string& tag) {
   started_ = true;
   next_look_ = clock_now() + kLookInterval;
   try {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
     if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
-    inheritance.pmi =
-        &pmi_.emplace(launch_, inheritance.restarts.value_or(0),
-                      LauncherLink{inheritance.socket, inheritance.board}, spawner_.mpi_files());
+    inheritance.pmi = &pmi_.emplace(
+        launch_, tag, LauncherLink{inheritance.socket, inheritance.board}, spawner_.mpi_files());
     pmi_->watch_with(sockets_.get());
     spawned_ = spawner_.start_ranks(launch_, inheritance);
     for (const pid_t pid : spawned_.pids) running_[pid] = {rank++};

@@ -63,7 +63,7 @@ class Supervisor {
   void talk(Time now);
   bool awaits_last_output(Time now);
   void handle(const Fields& message);
-  void start_ranks(const std::string& route);
+  void start_ranks(const std::string& route, const std::string& tag);
   void serve_pmi();
   void kill_aborting_ranks(Time now);
   void fail_to_start(const Error& error);

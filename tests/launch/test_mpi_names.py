@@ -41,6 +41,12 @@ def forward(listener, port):
 
 
 class Names(LaunchTest):
+    def test_differ_between_jobs_with_one_run_id(self):
+        for options in ("--nodes 1", "--nodes 1 --max-restarts 1"):
+            names = {self.succeeds(self.launch_node(0, options, "printenv", "PMIX_NAMESPACE"))
+                     for _ in range(2)}
+            self.assertEqual(len(names), 2, names)
+
     def test_are_the_same_behind_a_forwarded_port(self):
         listener = socket.create_server(("127.0.0.1", self.port + 9))
         threading.Thread(target=forward, args=(listener, self.port), daemon=True).start()

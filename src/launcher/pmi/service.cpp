@@ -20,12 +20,6 @@
 namespace landfall {
 namespace {
 
-std::string name_job(const Launch& launch, int restarts, const std::string& folder) {
-  if (!launch.seat) return fmt::format("{}{:x}", kPmiJobPrefix, hash_text(folder, restarts));
-  // Not the rendezvous, which machines may know by different names and ports.
-  return fmt::format("{}{:x}", kPmiJobPrefix, hash_text(launch.seat->run.text, restarts));
-}
-
 /// To MPI, all ranks of a launcher are one node.
 std::vector<int> ranks_by_launcher(const Launch& launch) {
   if (!launch.seat) return {launch.layout.ranks()};
@@ -68,12 +62,13 @@ PmiService::Listener::Listener()
   port = ntohs(address.sin_port);
 }
 
-PmiService::PmiService(const Launch& launch, int restarts, LauncherLink link, const MpiFiles& files)
+PmiService::PmiService(const Launch& launch, const std::string& tag, LauncherLink link,
+                       const MpiFiles& files)
     : launch_(launch),
       link_(link),
       files_(files),
       folder_(files.draw_folder()),
-      job_name_(name_job(launch, restarts, folder_)) {}
+      job_name_(fmt::format("{}{:x}", kPmiJobPrefix, hash_text(tag))) {}
 
 PmiService::~PmiService() {
   // The keeper is giving up. Ranks that still ran could make the folder again.

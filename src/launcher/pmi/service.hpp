@@ -21,8 +21,9 @@ bool is_pmi_variable(std::string_view name);
 /// listens until a rank calls, and then starts landfall-pmi, so other programs pay nothing for it.
 class PmiService {
  public:
-  /// `restarts` tells the attempts of a run apart. Throws Error if it cannot listen.
-  PmiService(const Launch& launch, int restarts, LauncherLink link, const MpiFiles& files);
+  /// `tag` tells this attempt from all others. Throws Error if it cannot listen.
+  PmiService(const Launch& launch, const std::string& tag, LauncherLink link,
+             const MpiFiles& files);
   PmiService(const PmiService&) = delete;
   PmiService& operator=(const PmiService&) = delete;
   ~PmiService();

@@ -53,7 +53,7 @@ std::vector<Fields> Guest::advance(Time now) {
     if (is_message(fields, message::kAnswer, 1)) ++answers_, part_.reset();
     if (is_message(fields, message::kReturn, 1) && fields[1].empty() && part_)
       connection_->send(*part_);
-    const bool starts = is_message(fields, message::kStart, 1);
+    const bool starts = is_message(fields, message::kStart, 2);
     if (starts || is_message(fields, message::kReturn, 1)) {
       is_lost_ = is_refused_ = false;
       doubt_at_ = missed_at_ = kNever;

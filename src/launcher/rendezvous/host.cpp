@@ -89,7 +89,8 @@ void Host::forget(Caller& caller) {
 bool Host::admit(Caller& caller, const Fields& join, Time now) {
   if (hub_.has_started() && tickets_.contains(caller.ticket)) {
     broadcast();
-    caller.connection.send({message::kStart, route_});  // It was lost with the last connection.
+    caller.connection.send(
+        {message::kStart, route_, tag_});  // It was lost with the last connection.
     return take_back(caller, caller.ticket, "0");
   }
   // A reset may have reached only the guest's end.
@@ -157,7 +158,7 @@ void Host::send(const Fields& fields) {
 
 void Host::broadcast() {
   for (Fields& fields : hub_.take_broadcasts()) {
-    if (is_message(fields, message::kStart, 1)) fields[1] = route_;
+    if (is_message(fields, message::kStart, 1)) fields = {message::kStart, route_, tag_};
     if (fields.front() == message::kFailed || fields.front() == message::kSucceeded)
       verdict_ = fields;
     if (fields.front() == message::kClosed) closing_ = fields;

@@ -50,6 +50,7 @@ class Host final : public Rendezvous {
   std::optional<Switchboard> switchboard_;
   std::list<Caller> callers_;
   std::string route_;
+  std::string tag_ = draw_ticket();
   std::vector<Fields> own_messages_;
   std::map<std::string, int> tickets_;
   std::map<int, std::string> losses_;  ///< How each node's last connection ended.

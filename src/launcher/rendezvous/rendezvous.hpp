@@ -23,9 +23,10 @@ inline constexpr const char* kBye = "bye";  ///< The node's ranks are gone. Foll
 /// A random word, by which a guest is known again. Precedes `join`.
 inline constexpr const char* kTicket = "ticket";
 // From node 0.
-inline constexpr const char* kStart = "start";      ///< The address that reached the rendezvous.
-inline constexpr const char* kAnswer = "answer";    ///< All parts, by node.
-inline constexpr const char* kDetours = "detours";  ///< Its further addresses. See Detours.
+/// The address that reached the rendezvous. Behind the hub, also a tag that no other job has.
+inline constexpr const char* kStart = "start";
+inline constexpr const char* kAnswer = "answer";        ///< All parts, by node.
+inline constexpr const char* kDetours = "detours";      ///< Its further addresses. See Detours.
 inline constexpr const char* kSucceeded = "succeeded";  ///< On every node. Guests echo it.
 /// The ticket. A guest that lost its connection begins the next with this, and node 0 echoes it.
 inline constexpr const char* kReturn = "return";

@@ -36,7 +36,8 @@ void AttemptLine::tell_hub(int place, const Fields& fields, Time now) {
 }
 
 void AttemptLine::take(Fields fields) {
-  if (is_message(fields, message::kStart, 1) && mesh_ != nullptr) fields[1] = mesh_->route();
+  if (is_message(fields, message::kStart, 1))
+    fields = {message::kStart, mesh_ != nullptr ? mesh_->route() : "", std::to_string(plan_.tag)};
   own_messages_.push_back(std::move(fields));
 }
 
