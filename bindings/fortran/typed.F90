@@ -107,6 +107,7 @@ end module
 module landfall2_i128
 #ifdef __GFC_INT_16__
 #define ELEMENT integer(16)
+#define SAVED_AS "i128"
 #include "typed.inc"
 #endif
 end module
@@ -114,6 +115,7 @@ end module
 module landfall2_f80
 #ifdef __GFC_REAL_10__
 #define ELEMENT real(10)
+#define SAVED_AS "w80"
 #include "typed.inc"
 #endif
 end module
@@ -121,6 +123,7 @@ end module
 module landfall2_c80
 #ifdef __GFC_REAL_10__
 #define ELEMENT complex(10)
+#define SAVED_AS "complex w80"
 #include "typed.inc"
 #endif
 end module
@@ -128,6 +131,7 @@ end module
 module landfall2_f128
 #ifdef __GFC_REAL_16__
 #define ELEMENT real(16)
+#define SAVED_AS "w128"
 #include "typed.inc"
 #endif
 end module
@@ -135,6 +139,7 @@ end module
 module landfall2_c128
 #ifdef __GFC_REAL_16__
 #define ELEMENT complex(16)
+#define SAVED_AS "complex w128"
 #include "typed.inc"
 #endif
 end module

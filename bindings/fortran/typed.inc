@@ -122,8 +122,18 @@ end function
 
 type(lf_array) function describe(variable)
   VARIABLE(variable)
+#ifdef SAVED_AS
+  ! Only checkpoints know this tag, since C++ has another for the same type.
+  character(len(SAVED_AS) + 1, c_char), target, save :: saved_tag = SAVED_AS // c_null_char
+  type(memory) :: tagged
+
+  tagged = view(variable)
+  tagged%tag = c_loc(saved_tag)
+  describe = array_of(tagged)
+#else
 
   describe = array_of(view(variable))
+#endif
 end function
 
 subroutine run_broadcast(team, data, root, stat)
@@ -149,6 +159,7 @@ end subroutine
 #undef SCALAR
 #undef PARTS
 #undef TAG
+#undef SAVED_AS
 #undef BYTES
 #undef INPUT
 #undef OUTPUT

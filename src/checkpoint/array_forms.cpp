@@ -15,6 +15,8 @@ using Numbers = std::span<const std::uint64_t>;
 
 constexpr std::uint64_t kInteger = 1;
 constexpr std::uint64_t kFloat = 2;
+/// Fortran's real(10) and real(16) take the same room, and C++ has the tag "f128" for either.
+constexpr std::uint64_t kWideFloat = 3;
 
 /// Signs and complex pairs are left out, since they change no value's bits. Structures and bytes
 /// have the kind 0, since they may hold anything.
@@ -29,14 +31,19 @@ NumberType type_of(const Tag& tag) {
   std::string_view name = tag.name();
   if (constexpr std::string_view kPair = "complex "; name.starts_with(kPair))
     name.remove_prefix(kPair.size());
-  if (name.find_first_of("iuf") != 0) return {};
-  NumberType type{name.front() == 'f' ? kFloat : kInteger};
+  if (name.find_first_of("iufw") != 0) return {};
+  NumberType type{name.front() == 'f' ? kFloat : name.front() == 'w' ? kWideFloat : kInteger};
   std::from_chars(name.data() + 1, name.data() + name.size(), type.bits);
   return type.bits > 8 ? type : NumberType{};
 }
 
 std::string name_of(NumberType type) {
-  return fmt::format("{}-bit {}", type.bits, type.kind == kFloat ? "floats" : "integers");
+  return fmt::format("{}-bit {}", type.bits, type.kind == kInteger ? "integers" : "floats");
+}
+
+bool may_hold(NumberType one, NumberType other) {
+  return one.kind == 0 || one == other ||
+         (one == NumberType{kFloat, 128} && other.kind == kWideFloat);
 }
 
 /// How many elements a row has, and a plane, and so on up to the whole.
@@ -84,7 +91,7 @@ std::string describe_other_form(Numbers saved, std::span<const ArrayForm> forms)
                          then);
     };
     const NumberType given = type_of(forms[index].tag);
-    if (type.kind != 0 && given.kind != 0 && type != given)
+    if (!may_hold(type, given) && !may_hold(given, type))
       return differs(name_of(given), name_of(type));
     if (!keeps_order(extents, forms[index].extents))
       return differs(name_shape(forms[index].extents), name_shape(extents));

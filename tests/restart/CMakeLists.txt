@@ -38,11 +38,12 @@ if(LANDFALL_FORTRAN)
   add_executable(hooked_fortran_rank hooked_fortran_rank.f90)
   add_executable(plugin_host plugin_host.f90)
   add_executable(shaped_rank shaped_rank.f90)
+  add_executable(wide_rank wide_rank.F90)
   add_executable(unit_forms unit_forms.f90)
   add_executable(static_unit_forms unit_forms.f90)
   foreach(program IN ITEMS fortran_restart buffering_rank static_buffering_rank unit_forms
                            static_unit_forms hidden_buffering_rank hooked_fortran_rank plugin_host
-                           fortran_in_shifts shaped_rank)
+                           fortran_in_shifts shaped_rank wide_rank)
     set_target_properties(${program} PROPERTIES Fortran_MODULE_DIRECTORY ${program}.modules)
     target_link_libraries(${program} PRIVATE landfall_fortran Threads::Threads)
     target_compile_options(${program} PRIVATE ${LANDFALL_STRICT_FORTRAN})

@@ -2,7 +2,7 @@
 
 import re
 
-from harness import BIN, LaunchTest, main
+from harness import BIN, SKIPPED, LaunchTest, main
 
 
 class FormsTest(LaunchTest):
@@ -22,6 +22,11 @@ class Types(FormsTest):
 class Shapes(FormsTest):
     def test_only_joined_or_split_dimensions_pass(self):
         self.check("shaped_rank", "turned single counts", "flat layered bytes")
+
+    def test_wide_kinds_of_one_size_are_told_apart(self):
+        if self.launch("", BIN / "wide_rank").finish() == SKIPPED:
+            self.skipTest("the compiler lacks these kinds")
+        self.check("wide_rank", "quadruple counts", "pair")
 
 
 if __name__ == "__main__":
