@@ -114,12 +114,19 @@ bool DiskCopies::claim(Purpose purpose) {
   // Only a job that needs the disk's checkpoint has to wait for a disk that stalls.
   const Duration patience =
       purpose == Purpose::load ? settings_.startup_timeout : settings_.silence;
-  const WriterLine::Answer answer =
-      line_->ask(disk::kOpen,
-                 fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program,
-                           self.commands, self.command, self.folder, self.input, numbers.run,
-                           numbers.attempt, self.input_hash.value_or(0), view_),
-                 patience);
+  const auto ask = [&](const InputMark& input) {
+    return line_->ask(
+        disk::kOpen,
+        fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program, self.commands,
+                  self.command, self.folder, self.input, numbers.run, numbers.attempt,
+                  self.input_hash.value_or(0), view_, numbers.launcher, input[0], input[1]),
+        patience);
+  };
+  WriterLine::Answer answer = ask({});
+  if (answer.kind == disk::kRefused && answer.values.size() > 1) {
+    const InputMark stored{number_at(answer.values, 1), number_at(answer.values, 2)};
+    if (input_.matches(stored)) answer = ask(stored);
+  }
   if (answer.kind.empty() && purpose == Purpose::load)
     give_up(describe_stall(patience) + " (--startup-timeout)");
   if (answer.kind == disk::kAnswer) view_ = number_at(answer.values, 1);
@@ -172,6 +179,7 @@ std::optional<Offer> DiskCopies::load() {
       log_line("going back to the {}checkpoint of step {} in {}", has_met_damage ? "older " : "",
                step, registration_.checkpoint_dir());
     }
+    input_.note_load();
     return loaded_ = Offer{step, {*own}};
   }
 }
@@ -221,7 +229,7 @@ void DiskCopies::vacate(Area& own, std::uint64_t sequence) {
 
 void DiskCopies::store(std::uint64_t sequence, const Offer& checkpoint) {
   line_->keep_only(confirmed_);
-  if (!loaded_) line_->store(sequence, checkpoint.step, checkpoint.pieces);
+  if (!loaded_) line_->store(sequence, checkpoint.step, checkpoint.pieces, input_.mark());
   stored_step_ = checkpoint.step;
 }
 

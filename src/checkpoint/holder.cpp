@@ -130,6 +130,21 @@ LauncherNumbers Holder::numbers() const {
   return {number(3), number(4), number(5), number(7)};
 }
 
+std::optional<InputMark> Holder::fed_input(std::uint64_t pipe) const {
+  if (socket_ < 0 || pipe == 0) return std::nullopt;
+  const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
+  const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
+  if (number(8) != pipe) return std::nullopt;
+  return InputMark{number(1), number(2)};
+}
+
+bool Holder::compare_input(const InputMark& stored) const {
+  const Fd answers = ask(kInputRequest, {std::to_string(stored[0]), std::to_string(stored[1])});
+  // The launcher limits this wait. Another question shows that it still answers.
+  for (; !wait_readable(answers, clock_now() + 100ms); numbers()) job_.check();
+  return unpack(receive(answers).bytes).at(0) == "1";
+}
+
 void Holder::note_folder(std::uint64_t view) const {
   tell(kFolderRequest,
        {registration_.checkpoint_dir(), registration_.name(), std::to_string(view)});

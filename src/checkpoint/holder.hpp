@@ -49,6 +49,11 @@ class Holder {
   void claim();
   AttemptProgress progress() const;
   LauncherNumbers numbers() const;
+  /// What the launcher has fed to the pipe with that inode. Nothing if it feeds no such pipe, or if
+  /// no later run could compare so much.
+  std::optional<InputMark> fed_input(std::uint64_t pipe) const;
+  /// Whether the launcher's input agrees with `stored`. It may have to wait for those bytes.
+  bool compare_input(const InputMark& stored) const;
   void note_refusal(const std::string& reason) const { tell(kFolderRefusedRequest, {reason}); }
   /// The Job uses its --checkpoint-dir. `view` is as in disk::Tenancy.
   void note_folder(std::uint64_t view) const;

@@ -20,10 +20,14 @@
 namespace landfall {
 namespace {
 
-mode_t input_type() {
+/// Zeroes if it is closed.
+auto input_status() {
   struct stat status {};
-  return ::fstat(STDIN_FILENO, &status) == 0 ? status.st_mode & S_IFMT : 0;
+  ::fstat(STDIN_FILENO, &status);
+  return status;
 }
+
+mode_t input_type() { return input_status().st_mode & S_IFMT; }
 
 std::optional<std::string> launched_rank() {
   for (const char* variable : {kRankVariable, "PMI_RANK", "PMIX_RANK"}) {
@@ -86,6 +90,13 @@ class StreamWatch {
   }
 
   bool is_stream() const { return is_stream_; }
+  std::uint64_t pipe() const { return type_ == S_IFIFO ? inode_ : 0; }
+
+  bool has_been_read() {
+    const std::scoped_lock lock(mutex_);
+    seen_ |= take_events();
+    return (seen_ & IN_ACCESS) != 0;
+  }
 
   std::optional<std::uint64_t> hash() {
     const std::scoped_lock lock(mutex_);
@@ -114,6 +125,7 @@ class StreamWatch {
   }
 
   mode_t type_;
+  std::uint64_t inode_ = input_status().st_ino;
   bool is_stream_ = false;
   int events_ = -1;  ///< Never closed, since a static Job may outlive this.
   int watch_ = -1;
@@ -137,5 +149,9 @@ std::uint64_t hash_standard_input() {
 }
 
 bool has_read_unknown_input() { return stream.is_stream() && !stream.hash(); }
+
+bool has_read_stream() { return stream.is_stream() && stream.has_been_read(); }
+
+std::uint64_t input_pipe() { return stream.pipe(); }
 
 }  // namespace landfall

@@ -14,4 +14,10 @@ std::uint64_t hash_standard_input();
 /// Whether the process may have read input that the hash does not cover.
 bool has_read_unknown_input();
 
+/// Whether it may have read anything from a pipe or socket.
+bool has_read_stream();
+
+/// The inode of the pipe that the process began with, or 0.
+std::uint64_t input_pipe();
+
 }  // namespace landfall

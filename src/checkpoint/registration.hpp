@@ -49,7 +49,7 @@ class Registration {
   /// Without the name and the ranks.
   const disk::Identity& identity() const { return identity_; }
 
-  /// Before each checkpoint. Throws Error(Code::mismatch) if no later run could tell whose it is.
+  /// Throws Error(Code::mismatch) if identity() does not cover the input that has been read.
   void require_identity() const;
 
   /// The program has said that its run is to go on after this Job.

@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/shell.hpp"
 #include "cli/host_options.hpp"
 #include "landfall/error.hpp"
-#include "launcher/hosts/pipes.hpp"
 #include "settings/checked_option.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"

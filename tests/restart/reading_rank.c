@@ -1,5 +1,5 @@
 /* Reads a number from its standard input, "before" or "after" it joins, or "never". Then it
-   restores, and saves that number. */
+   restores, and saves that number. With "sum" it adds up all its input, after the restore. */
 
 #define _POSIX_C_SOURCE 200809L /* NOLINT: the name that the C library asks for. */
 
@@ -35,6 +35,9 @@ int main(int argc, char** argv) {
   long saved = -1;
   uint64_t step = 0;
   check(lf_restore(job, &step, &(lf_array){&saved, sizeof saved}, 1, NULL));
+  if (strcmp(when, "sum") == 0 && getenv("SKIP") == NULL) {
+    while (!feof(stdin)) number += read_number();
+  }
   printf("read %ld, restored %ld\n", number, saved);
   check(lf_checkpoint(job, step + 1, &(lf_array){&number, sizeof number}, 1));
   check(lf_mark_unfinished(job));

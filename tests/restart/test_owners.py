@@ -1,9 +1,12 @@
 """Whose the checkpoints on disk are, and which one a restore gets."""
 
 import itertools
+import lzma
 import os
+import re
 import shutil
 import signal
+import struct
 import subprocess
 
 from harness import BIN, LANDFALL, main
@@ -12,6 +15,17 @@ from test_disk import SAVER, DiskTest, FailingDiskTest, RackTest
 READER = BIN / "reading_rank"
 HUMBLY = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.getuid() == 0)
 KILL = "barrier raise=9@1#0 barrier"
+
+
+def drop_input_hash(record):
+    """Makes it a record of a release that had none, which is the last field of its identity."""
+    data = record.read_bytes()
+    body, identity = struct.unpack_from("<2Q", data, 16)
+    data = (data[:16] + struct.pack("<2Q", body - 8, identity - 8) + data[32:24 + identity]
+            + data[32 + identity:-8])
+    packed = lzma.compress(data, check=lzma.CHECK_CRC64)  # The checksum precedes the index.
+    index = len(packed) - 16 - 4 * struct.unpack_from("<I", packed, len(packed) - 8)[0]
+    record.write_bytes(data + packed[index - 8:index])
 
 
 class Inputs(DiskTest):
@@ -47,12 +61,37 @@ class Inputs(DiskTest):
     def test_also_if_its_launcher_repeats_that(self):
         self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} after")
 
+    def test_its_launcher_knows_what_it_read_before_it_joined(self):
+        self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} before")
+
+    def test_and_all_of_a_long_pipe(self):
+        def start(source, **variables):
+            return self.start_reader(f"({source}) | {LANDFALL} run --nodes 2 --max-restarts 1 "
+                                     f"{READER} sum", **variables)
+
+        self.assertIn("read 450015000, restored -1", self.succeeds(start("seq 30000")))
+        self.assertIn("read 450015000, restored 450015000", self.succeeds(start("seq 30000")))
+        self.succeeds(start("seq 30000", SKIP="1"))  # Its checkpoint still depends on all of it.
+        for other in ("seq 29999; echo 30001", "seq 29999", "seq 30001"):
+            self.assert_mismatch(start(other), "the same standard input")
+
+    def test_a_short_pipe_is_known_again_without_that_launcher(self):
+        self.succeeds(self.start_reader(f"echo 1 | {LANDFALL} run --max-restarts 1 {READER} sum"))
+        self.assert_mismatch(self.start_reader(f"echo 2 | {READER} sum"), "the same standard")
+        self.assertIn("restored 1", self.succeeds(self.start_reader(f"echo 1 | {READER} sum")))
+
+    def test_the_next_reader_of_one_pipe_is_another_job(self):
+        job = self.start_reader(f"seq 30000 | {LANDFALL} run --max-restarts 1 "
+                                f"sh -c '{READER} after && {READER} after'")
+        self.assert_mismatch(job, "the same standard input")
+        self.assertEqual(job.text.count("restored"), 1, job.text)
+
     def test_and_by_the_contents_of_its_file(self):
         self.assert_tells_apart(f"echo {{}} > input; {READER} before < input")
 
     def test_one_that_has_emptied_its_pipe_before_it_joins_needs_a_name(self):
-        job = self.start_reader(f"echo 1 | {LANDFALL} run --max-restarts 3 {READER} before")
-        self.assert_mismatch(job, "LANDFALL_JOB=sea")
+        job = self.start_reader(f"{LANDFALL} run --max-restarts 3 sh -c 'echo 1 | {READER} before'")
+        self.assert_mismatch(job, "restore: .*LANDFALL_JOB=sea")
         self.assertNotIn("restart 1", job.text)
         self.assertEqual(self.listing(), [])
         for restored in (-1, 1):
@@ -78,6 +117,17 @@ class Inputs(DiskTest):
     def test_a_silent_pipe_is_no_input(self):
         self.succeeds(self.start_on_open_pipe("never"))
         self.assertIn("restored 0", self.succeeds(self.start_reader(f"{READER} never")))
+
+    def test_a_stored_run_of_unknown_input_is_given_the_line_that_resumes_it(self):
+        self.dir = self.dir.with_name("my runs")
+        line = f"echo 1 | {READER} after"
+        self.succeeds(self.start_reader(line))
+        drop_input_hash(self.newest() / "record")
+        job = self.start_reader(line)
+        self.assert_mismatch(job, "an earlier release")
+        words, name = re.search(r"run `landfall (.*)`.*LANDFALL_JOB=(\w+)", job.text).groups()
+        self.succeeds(self.start("sh", "-c", f"{LANDFALL} {words}"))
+        self.assertIn("restored 1", self.succeeds(self.start_reader(line, LANDFALL_JOB=name)))
 
 
 class Members(DiskTest):
@@ -280,8 +330,42 @@ class LateClaims(FailingDiskTest):
         self.assertIn("the disk lacks it", self.succeeds(new))
         self.assert_restores(9)
 
+    def test_a_lease_that_cannot_be_renewed_is_reported_once(self):
+        job = self.saver("--nodes 2", "save=1 wait_for_disk await_file=go")
+        job.await_text("the disk has it", 2)
+        self.touch("full")
+        job.await_text("the lease is not renewed")
+        self.touch("go")
+        self.assertEqual(self.succeeds(job).count("lease: No space left"), 1, job.text)
+
 
 class Losses(RackTest):
+    def test_a_spare_in_another_working_folder_restarts_from_the_disk(self):
+        steps = "restore save=1#0 wait_for_disk#0 await_error#0".split()
+        options = ("--nodes 3 --spare-nodes 2 --max-restarts 1 --startup-timeout 1h "
+                   f"--checkpoint-dir {self.dir}")
+        (self.folder / "spare").mkdir()
+        launchers = [self.launch_node(node, options, "env", "-C", folder, SAVER, *steps)
+                     for node, folder in enumerate(["."] * 3 + ["spare"] * 2)]
+        for launcher in launchers[:3]:
+            launcher.await_text("the disk has it")
+        self.lose(launchers[:2])
+        self.await_end_of_all()
+        for launcher in launchers[2:]:
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+
+    def test_the_loss_of_a_checkpoint_that_was_sealed_without_node_0_is_noticed(self):
+        launchers = self.launch_all(2, "--nodes 2", "restore say=ready await_file=go save=1 "
+                                    "await_error")
+        launchers[1].await_text("ready")
+        self.touch("stalled", "go")
+        launchers[1].await_text("saved 1")
+        self.lose(launchers[:1])
+        self.mend("stalled")
+        self.await_end_of_all()
+        (self.newest() / "record").unlink()
+        self.fails(self.saver("--nodes 2", "exit_on_error restore"), "is damaged or missing")
+
     def test_a_job_does_not_begin_afresh_if_neither_memory_nor_disk_has_its_checkpoint(self):
         self.touch("full")
         launchers = self.launch_all(5, "--nodes 3 --spare-nodes 2 --max-restarts 1 "

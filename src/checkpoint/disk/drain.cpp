@@ -172,14 +172,16 @@ void Drain::count_restored() {
   });
 }
 
+void Drain::mark_whole(const Key& key, std::uint64_t step) try {
+  scribe_.mark_whole(key);
+} catch (const DiskError& error) {
+  if (std::exchange(has_told_of_marks_, true)) return;
+  host_.say(
+      fmt::format("the checkpoint of step {} is whole, but not marked so: {}", step, error.what()));
+}
+
 void Drain::count(const Key& key, std::uint64_t step) {
-  try {
-    if (node_ == 0 && tenancy_.is_held()) scribe_.mark_whole(key);
-  } catch (const DiskError& error) {
-    if (!std::exchange(has_told_of_marks_, true))
-      host_.say(fmt::format("the checkpoint of step {} is whole, but not marked so: {}", step,
-                            error.what()));
-  }
+  if (node_ == 0 && tenancy_.is_held()) mark_whole(key, step);
   damaged_.erase(key);
   if (key != last_ && repeats_last(key, step)) {
     note_double(std::min(key, last_));
@@ -478,6 +480,11 @@ void Drain::close() {
     finish(orders, sequence);
   }
   tidy(wanted.front());
+  // The node with node 0's second copies stands in for this too. Until the end, node 0 may remove
+  // a checkpoint that only others have seen whole, and a mark would make that look like a loss.
+  const auto last = orders.held.find(status_.sealed);
+  if (node_ != 0 && !is_refused_ && last != orders.held.end() && last->second->parts.contains(0))
+    mark_whole(tenancy_.key_of(last->first), last->second->step);
 }
 
 void Drain::release(bool is_finished) {

@@ -104,6 +104,7 @@ class Drain {
   void look();
   /// Counts it, if all its parts are there.
   void seal(std::uint64_t sequence, std::optional<std::uint64_t> step);
+  void mark_whole(const Key& key, std::uint64_t step);
   void count(const Key& key, std::uint64_t step);
   void count_restored();
   /// Unless one counts already.

@@ -133,7 +133,8 @@ DiskError damage(const Path& file, std::string_view what) {
 
 std::vector<std::byte> encode(const Claim& claim) {
   return wrap(kClaimMagic, block_of(encode(claim.owner), claim.id, claim.run, claim.attempt,
-                                    claim.host, claim.boot, claim.superseded, claim.adopted));
+                                    claim.host, claim.boot, claim.superseded, claim.adopted,
+                                    claim.launcher, claim.paths, claim.input[0], claim.input[1]));
 }
 
 std::vector<std::byte> encode(const Record& record) {
@@ -141,7 +142,7 @@ std::vector<std::byte> encode(const Record& record) {
   for (const Piece& piece : record.pieces)
     pieces.put(block_of(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum));
   return wrap(kRecordMagic, block_of(encode(record.owner), record.id, record.sequence, record.step,
-                                     pieces.bytes));
+                                     pieces.bytes, record.input[0], record.input[1]));
 }
 
 Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
@@ -151,6 +152,8 @@ Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
   fields.get_all(claim.owner, claim.id, claim.run, claim.attempt, claim.host, claim.boot,
                  claim.superseded);
   if (!fields.rest.empty()) fields.get(claim.adopted);
+  if (!fields.rest.empty())
+    fields.get_all(claim.launcher, claim.paths, claim.input[0], claim.input[1]);
   return claim;
 }
 
@@ -158,7 +161,9 @@ Record read_record(Storage& storage, const Path& file) {
   const std::vector<std::byte> body = read_body(storage, file, kRecordMagic);
   Record record;
   Decoder pieces{file};
-  Decoder{file, body}.get_all(record.owner, record.id, record.sequence, record.step, pieces);
+  Decoder fields{file, body};
+  fields.get_all(record.owner, record.id, record.sequence, record.step, pieces);
+  if (!fields.rest.empty()) fields.get_all(record.input[0], record.input[1]);
   while (!pieces.rest.empty()) {
     Piece& piece = record.pieces.emplace_back();
     pieces.get_block(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum);

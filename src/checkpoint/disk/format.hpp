@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bootstrap/launcher_checkpoints.hpp"
 #include "checkpoint/disk/storage.hpp"
 
 // The contents of the files, as docs/checkpoint-format.md defines them. Every later release must
@@ -40,6 +41,10 @@ struct Claim {
   std::set<std::uint64_t> superseded{};
   /// For an adoption, the ids of the checkpoints that it gives to `owner`. None means all earlier.
   std::set<std::uint64_t> adopted{};
+  std::uint64_t launcher = 0;  ///< The --node-rank of rank 0's launcher.
+  /// A hash of rank 0's own folder and input file. On a spare, `owner` keeps the earlier ones.
+  std::uint64_t paths = 0;
+  InputMark input{};  ///< That of the record which the job goes on from.
 
   bool is_adoption() const { return host == kAdoptingHost; }
   /// The same for all attempts of a run, and for all writers that a Job starts.
@@ -62,6 +67,9 @@ struct Record {
   std::uint64_t sequence = 0;
   std::uint64_t step = 0;
   std::vector<Piece> pieces;  ///< In the order of their ranks.
+  /// What rank 0 may have read of a pipe that its launcher feeds, or zeroes. It counts in place of
+  /// `owner.input_hash`.
+  InputMark input{};
 };
 
 /// CRC-64/XZ

@@ -55,7 +55,7 @@ std::string describe_difference(const Identity& theirs, const Identity& mine) {
     return fmt::format("had other command lines, with '{}' on rank 0", theirs.command);
   if (trait == Trait::folder) return "ran in " + theirs.folder;
   if (trait == Trait::input_file || has_only_path) return "read its input from " + theirs.input;
-  return "is not known to have had the same standard input";
+  return kOtherInput;
 }
 
 std::optional<Identity> find_owner(const Folder& folder) {

@@ -7,6 +7,8 @@
 
 namespace landfall::disk {
 
+inline constexpr const char* kOtherInput = "is not known to have had the same standard input";
+
 /// Empty if `mine` may have a checkpoint of `theirs`. Otherwise it goes on from "a job which".
 std::string describe_difference(const Identity& theirs, const Identity& mine);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
+#include "base/shell.hpp"
 #include "checkpoint/disk/owners.hpp"
 
 namespace landfall::disk {
@@ -145,7 +146,7 @@ void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patienc
   }
   if (right == Right::adopt) return;
   if (folder_.has_sealed()) {
-    check_owner(right, is_same_run);
+    check_owner(right, is_same_run ? &last : nullptr);
   } else if (right == Right::none && !is_same_run) {
     check_neighbours();
   }
@@ -199,22 +200,44 @@ void Tenancy::check_neighbours() const {
   }
 }
 
-void Tenancy::check_owner(Right right, bool is_same_run) {
-  const std::string remedy = fmt::format(
-      "To begin afresh, choose another folder. To go on from it, see `landfall checkpoints "
-      "--resume-as`");
-  const Identity owner = find_owner(folder_).value_or(claim_.owner);
-  if (right == Right::resume && (is_same_run || view_ != 0) && claim_.owner.name.empty()) {
-    // The launchers have found that it is the same job, though rank 0 may now have other paths.
-    claim_.owner.folder = owner.folder;
-    claim_.owner.input = owner.input;
-    claim_.owner.input_hash = owner.input_hash;
+void Tenancy::check_owner(Right right, const Claim* earlier) {
+  const auto explain = [&](const std::string& difference) {
+    return fmt::format(
+        "{} belongs to another job, which {:.160}. To begin afresh, choose another folder. To go "
+        "on from it, see `landfall checkpoints --resume-as`",
+        folder_.path().string(), difference);
+  };
+  Identity& mine = claim_.owner;
+  const Identity owner = find_owner(folder_).value_or(mine);
+  const auto newest = mine.name.empty() ? folder_.newest() : std::nullopt;
+  const InputMark input = newest ? newest->second.input : InputMark{};
+  const bool has_mark = input != InputMark{};
+  // The launchers have then found that it is the same job.
+  const bool is_known = right == Right::resume && (earlier != nullptr || view_ != 0);
+  // Paths tell the members of a run apart only on one machine, since a spare may have others.
+  const bool keeps_paths = earlier != nullptr &&
+                           (earlier->launcher != claim_.launcher || earlier->paths == claim_.paths);
+  if (mine.name.empty() && (is_known || keeps_paths)) {
+    mine.folder = owner.folder;
+    mine.input = owner.input;
   }
-  const std::string difference = describe_difference(owner, claim_.owner);
-  if (!difference.empty()) {
-    throw Refusal(fmt::format("{} belongs to another job, which {:.160}. {}",
-                              folder_.path().string(), difference, remedy));
+  if (is_known || has_mark) mine.input_hash = owner.input_hash;
+  const std::string difference = describe_difference(owner, mine);
+  if (difference == kOtherInput && !owner.input_hash) {
+    throw Refusal(fmt::format(
+        "an earlier release made its checkpoints, and did not record their standard input. If they "
+        "are this job's, run `landfall checkpoints {} --resume-as sea`, and start it with "
+        "LANDFALL_JOB=sea",
+        quote_for_shell(folder_.root())));
   }
+  if (!difference.empty()) throw Refusal(explain(difference));
+  if (has_mark && !is_known) {
+    // The next member of a script reads on in the same pipe, from where the last has stopped.
+    if (earlier != nullptr && earlier->attempt == claim_.attempt)
+      throw Refusal(explain(kOtherInput));
+    if (claim_.input != input) throw UnprovenInput(explain(kOtherInput), input);
+  }
+  claim_.input = input;
   if (right == Right::none && !may_rerun_ && folder_.is_finished()) {
     // It may have been killed after leaving, with nobody left to say so.
     throw Refusal(fmt::format(

@@ -12,6 +12,7 @@
 #include "base/descriptor_limit.hpp"
 #include "base/engine_exit.hpp"
 #include "base/format.hpp"
+#include "base/hash.hpp"
 #include "base/log.hpp"
 #include "base/version.hpp"
 #include "base/waiting.hpp"
@@ -150,11 +151,15 @@ class Writer {
     if (node_ != 0 || !tenancy_.is_held() || std::exchange(keeps_lease_, true)) return;
     start_thread([this, lease = tenancy_.lease()] {
       PosixStorage storage;
+      bool has_told = false;
       for (std::uint64_t count = 1;; ++count, storage.sleep(kLeasePeriod)) {
         try {
           storage.overwrite(lease, bytes_of(Beat{count, desk_.orders().is_closing ? 1U : 0U}));
-        } catch (const DiskError&) {
-          // The next checkpoint tells of a disk that fails.
+        } catch (const DiskError& error) {
+          // A release or a later job renames the file, and a checkpoint tells of a removed folder.
+          if (error.number == ENOENT || std::exchange(has_told, true)) continue;
+          log_without_waiting(format_log_line(
+              "the lease is not renewed, so another job could take the folder: {}", error.what()));
         }
       }
     });
@@ -163,6 +168,9 @@ class Writer {
   void serve(const Desk::Request& request) {
     try {
       desk_.answer(request, kAnswer, answer(*request.line, request.fields));
+    } catch (const UnprovenInput& refusal) {
+      desk_.answer(request, kRefused,
+                   fields_of(refusal.what(), refusal.input[0], refusal.input[1]));
     } catch (const Refusal& refusal) {
       desk_.answer(request, kRefused, {refusal.what()});
     } catch (const DiskError& error) {
@@ -200,6 +208,9 @@ class Writer {
                      request.at(8),         number_at(request, 11)};
       claim.run = number_at(request, 9);
       claim.attempt = number_at(request, 10);
+      claim.launcher = number_at(request, 13);
+      claim.paths = hash_text(pack({claim.owner.folder, claim.owner.input}));
+      claim.input = {number_at(request, 14), number_at(request, 15)};
       tenancy_ = Tenancy(folder_, claim, number_at(request, 12));
     }
     tenancy_.allow_rerun(settings_.reruns);

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "base/shell.hpp"
 #include "base/version.hpp"
 #include "launcher/keeper.hpp"
 #include "settings/settings.hpp"

@@ -15,6 +15,7 @@
 #include "base/descriptor_limit.hpp"
 #include "base/format.hpp"
 #include "base/log.hpp"
+#include "base/shell.hpp"
 #include "base/waiting.hpp"
 #include "launcher/hosts/carrier.hpp"
 #include "launcher/hosts/endings.hpp"

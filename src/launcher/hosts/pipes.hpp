@@ -66,7 +66,4 @@ class SignalSource {
   Fd fd_;
 };
 
-/// For a POSIX shell.
-std::string quote_for_shell(const std::string& word);
-
 }  // namespace landfall

@@ -23,6 +23,8 @@ namespace {
 
 constexpr std::size_t kChunkBytes = PIPE_BUF;
 constexpr std::size_t kFileChunkBytes = std::size_t{1} << 18;
+/// Reading ahead must not outgrow the record, which holds what rank 0 has yet to get.
+constexpr std::size_t kComparableBytes = StandardInput::kRecordedBytes - kChunkBytes;
 
 void extend(InputDigest& digest, std::string_view bytes) {
   digest.bytes += bytes.size();
@@ -64,7 +66,7 @@ StandardInput::StandardInput(Duration patience) : patience_(patience) {
 }
 
 int StandardInput::begin_attempt(const InputDigest& earlier) {
-  Fd feeders_end;
+  earlier_ = earlier;
   if (kind_ == Kind::file && start_ >= 0) {
     checked(::lseek(STDIN_FILENO, start_, SEEK_SET), "rewind the standard input");
   } else if (kind_ == Kind::pipe || kind_ == Kind::socket) {
@@ -72,7 +74,7 @@ int StandardInput::begin_attempt(const InputDigest& earlier) {
     // A pipe of one page is writable only when it is empty, which shows that rank 0 has read it.
     checked(::fcntl(in.get(), F_SETPIPE_SZ, kChunkBytes), "size a pipe");
     ranks_end_ = std::move(out);
-    feeders_end = std::move(in);
+    feeders_end_ = std::move(in);
   } else if (kind_ == Kind::device && earlier.has_ended) {
     ranks_end_ = std::move(open_pipe()[0]);  // Rank 0 had an empty input, which a terminal is not.
   }
@@ -80,7 +82,7 @@ int StandardInput::begin_attempt(const InputDigest& earlier) {
   publish({});
   fed_ = 0;
   stop_ = Fd(checked(::eventfd(0, EFD_CLOEXEC), "open an eventfd"));
-  server_ = std::thread(&StandardInput::serve, this, earlier, std::move(feeders_end));
+  server_ = std::thread(&StandardInput::serve, this, earlier);
   return ranks_end_.get() >= 0 ? ranks_end_.get() : STDIN_FILENO;
 }
 
@@ -91,6 +93,30 @@ void StandardInput::end_attempt() {
   stop_ = Fd();
   consume_what_was_read();
   ranks_end_ = Fd();
+  feeders_end_ = Fd();
+}
+
+void StandardInput::compare(const InputDigest& stored, const std::function<void(bool)>& answer) {
+  if (state().pipe == 0) return answer(false);
+  // The server may be waiting for rank 0, which is waiting for this answer.
+  ::eventfd_write(stop_.get(), 1);
+  server_.join();
+  eventfd_t count = 0;
+  ::eventfd_read(stop_.get(), &count);
+  server_ = std::thread([this, stored, answer, is_sound = state().is_checked] {
+    answer(is_sound && begins_with(stored));
+    if (is_sound) keep_feeding(earlier_);
+  });
+}
+
+bool StandardInput::begins_with(const InputDigest& stored) {
+  if (std::max(stored.bytes, seen_.bytes) > kComparableBytes) return false;
+  // Only a try for one more byte shows the end.
+  while (!earlier_.has_ended && seen_.bytes < stored.bytes + (stored.has_ended ? 1 : 0)) {
+    if (record_more(clock_now() + patience_).empty()) break;
+  }
+  return seen_.bytes >= stored.bytes && check_stream(stored) &&
+         (!stored.has_ended || seen_.has_ended || earlier_.has_ended);
 }
 
 /// The next program must not find it in the stream again.
@@ -109,6 +135,10 @@ StandardInput::State StandardInput::state() {
   state_.is_repeatable = kind_ == Kind::file
                              ? state_.digest.bytes == 0 || modification_time() == modified_at_
                              : kind_ != Kind::device && state_.digest.bytes <= kRecordedBytes;
+  struct stat pipe {};
+  if (ranks_end_ && state_.is_checked && state_.digest.bytes <= kComparableBytes)
+    ::fstat(ranks_end_.get(), &pipe);
+  state_.pipe = pipe.st_ino;
   return state_;
 }
 
@@ -132,8 +162,8 @@ void StandardInput::publish(State state) {
 
 bool StandardInput::is_stopped() const { return wait_readable(stop_, clock_now()); }
 
-void StandardInput::serve(const InputDigest& earlier, Fd pipe) {
-  const bool is_stream = pipe.get() >= 0;
+void StandardInput::serve(const InputDigest& earlier) {
+  const bool is_stream = feeders_end_.get() >= 0;
   if (is_stream && std::max(earlier.bytes, seen_.bytes) > kRecordedBytes) {
     return publish({.trouble = fmt::format("cannot repeat the standard input, a stream of more "
                                            "than {} MiB; redirect it from a file",
@@ -141,12 +171,16 @@ void StandardInput::serve(const InputDigest& earlier, Fd pipe) {
   }
   if (is_stream ? check_stream(earlier)
                 : (kind_ == Kind::file ? check_file(earlier) : earlier.bytes == 0)) {
-    publish({true, seen_});
-    if (!is_stream || feed(earlier, pipe)) return;
+    return keep_feeding(earlier);
   }
   publish({.trouble = describe_trouble(earlier, is_stream)});
-  // Rank 0 must not take this for the end of its input.
-  wait_readable(stop_, kNever);
+}
+
+void StandardInput::keep_feeding(const InputDigest& earlier) {
+  publish({true, seen_});
+  if (!feeders_end_) return;
+  if (!feed(earlier, feeders_end_)) return publish({.trouble = describe_trouble(earlier, true)});
+  if (!is_stopped()) feeders_end_ = Fd();
 }
 
 std::string StandardInput::describe_trouble(const InputDigest& earlier, bool is_stream) const {
@@ -211,7 +245,7 @@ std::string StandardInput::record_more(Time deadline) {
 }
 
 bool StandardInput::feed(const InputDigest& earlier, const Fd& pipe) {
-  if (!deliver(record_, pipe)) return true;
+  if (!deliver(std::string_view(record_).substr(std::min(fed_, record_.size())), pipe)) return true;
   for (;;) {
     // Where the input has ended before, it ends again, though this machine's pipe may stay open.
     const std::string chunk = record_more(earlier.has_ended ? clock_now() : kNever);
@@ -222,16 +256,16 @@ bool StandardInput::feed(const InputDigest& earlier, const Fd& pipe) {
 }
 
 bool StandardInput::deliver(std::string_view bytes, const Fd& pipe) {
-  while (!bytes.empty()) {
+  for (;;) {
+    std::array<pollfd, 2> watched{{{pipe.get(), POLLOUT, 0}, {stop_.get(), POLLIN, 0}}};
+    TEMP_FAILURE_RETRY(::poll(watched.data(), watched.size(), -1));
+    if (watched[1].revents != 0) return false;
+    if (bytes.empty()) return true;
     const ssize_t count = ::write(pipe.get(), bytes.data(), std::min(bytes.size(), kChunkBytes));
     if (count < 0) return false;
     bytes.remove_prefix(count);
     fed_ += count;
-    std::array<pollfd, 2> watched{{{pipe.get(), POLLOUT, 0}, {stop_.get(), POLLIN, 0}}};
-    TEMP_FAILURE_RETRY(::poll(watched.data(), watched.size(), -1));
-    if (watched[1].revents != 0) return false;
   }
-  return true;
 }
 
 }  // namespace landfall

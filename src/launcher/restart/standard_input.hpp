@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <functional>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -25,6 +26,7 @@ class StandardInput {
     InputDigest digest{};        ///< Of what rank 0 may have read so far, once it is checked.
     std::string trouble{};       ///< Why the job cannot go on with this input.
     bool is_repeatable = false;  ///< Another attempt on this machine would get the same.
+    std::uint64_t pipe = 0;      ///< The inode of rank 0's, if compare() could take `digest`.
   };
 
   /// `patience` is for a stream that stalls before it has given what rank 0 had before.
@@ -38,11 +40,17 @@ class StandardInput {
   int begin_attempt(const InputDigest& earlier);
   void end_attempt();
   State state();
+  /// Reads ahead as far as another run's rank 0 had come. Another thread then tells `answer`
+  /// whether the stream is the same.
+  void compare(const InputDigest& stored, const std::function<void(bool)>& answer);
 
  private:
   enum class Kind { device, file, pipe, socket };
 
-  void serve(const InputDigest& earlier, Fd pipe);
+  void serve(const InputDigest& earlier);
+  /// From where it was last stopped.
+  void keep_feeding(const InputDigest& earlier);
+  bool begins_with(const InputDigest& stored);
   std::string describe_trouble(const InputDigest& earlier, bool is_stream) const;
   /// These return whether the input is the same, unless the attempt ends first.
   bool check_file(const InputDigest& earlier);
@@ -65,9 +73,11 @@ class StandardInput {
   Duration modified_at_{};     ///< Of a file, as the attempt began.
   std::array<Fd, 2> scratch_;  ///< A pipe, through which to peek at one.
   Fd ranks_end_;
+  InputDigest earlier_;  ///< As begin_attempt() was given it.
   Fd stop_;
   std::thread server_;
   // The server's, while it runs.
+  Fd feeders_end_;  ///< It stays open after trouble, which rank 0 must not take for the end.
   InputDigest seen_;
   InputDigest accepted_file_;  ///< As the last attempt here began.
   std::string record_;         ///< Empty once the stream has outgrown it.
