@@ -28,7 +28,7 @@ def drop_input_hash(record):
     record.write_bytes(data + packed[index - 8:index])
 
 
-class Inputs(DiskTest):
+class InputTest(DiskTest):
     def tearDown(self):
         self.await_end_of_all()  # No launcher waits for the engines and writers.
         super().tearDown()
@@ -48,6 +48,8 @@ class Inputs(DiskTest):
         self.assertNotIn("restored", other.text)
         self.assertIn("read 1, restored 1", self.succeeds(self.start_reader(line.format(1))))
 
+
+class Inputs(InputTest):
     def test_a_job_is_known_by_what_waits_in_its_pipe(self):
         self.assert_tells_apart(f"echo {{}} | {READER} after")
         self.assert_mismatch(self.start_reader(f"{READER} after"), "the same standard input")
@@ -60,31 +62,6 @@ class Inputs(DiskTest):
 
     def test_also_if_its_launcher_repeats_that(self):
         self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} after")
-
-    def test_its_launcher_knows_what_it_read_before_it_joined(self):
-        self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} before")
-
-    def test_and_all_of_a_long_pipe(self):
-        def start(source, **variables):
-            return self.start_reader(f"({source}) | {LANDFALL} run --nodes 2 --max-restarts 1 "
-                                     f"{READER} sum", **variables)
-
-        self.assertIn("read 450015000, restored -1", self.succeeds(start("seq 30000")))
-        self.assertIn("read 450015000, restored 450015000", self.succeeds(start("seq 30000")))
-        self.succeeds(start("seq 30000", SKIP="1"))  # Its checkpoint still depends on all of it.
-        for other in ("seq 29999; echo 30001", "seq 29999", "seq 30001"):
-            self.assert_mismatch(start(other), "the same standard input")
-
-    def test_a_short_pipe_is_known_again_without_that_launcher(self):
-        self.succeeds(self.start_reader(f"echo 1 | {LANDFALL} run --max-restarts 1 {READER} sum"))
-        self.assert_mismatch(self.start_reader(f"echo 2 | {READER} sum"), "the same standard")
-        self.assertIn("restored 1", self.succeeds(self.start_reader(f"echo 1 | {READER} sum")))
-
-    def test_the_next_reader_of_one_pipe_is_another_job(self):
-        job = self.start_reader(f"seq 30000 | {LANDFALL} run --max-restarts 1 "
-                                f"sh -c '{READER} after && {READER} after'")
-        self.assert_mismatch(job, "the same standard input")
-        self.assertEqual(job.text.count("restored"), 1, job.text)
 
     def test_and_by_the_contents_of_its_file(self):
         self.assert_tells_apart(f"echo {{}} > input; {READER} before < input")
@@ -128,6 +105,35 @@ class Inputs(DiskTest):
         words, name = re.search(r"run `landfall (.*)`.*LANDFALL_JOB=(\w+)", job.text).groups()
         self.succeeds(self.start("sh", "-c", f"{LANDFALL} {words}"))
         self.assertIn("restored 1", self.succeeds(self.start_reader(line, LANDFALL_JOB=name)))
+
+
+class FedInputs(InputTest):
+    """Under --max-restarts the launcher feeds the pipe."""
+
+    def test_its_launcher_knows_what_it_read_before_it_joined(self):
+        self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} before")
+
+    def test_and_all_of_a_long_pipe(self):
+        def start(source, **variables):
+            return self.start_reader(f"({source}) | {LANDFALL} run --nodes 2 --max-restarts 1 "
+                                     f"{READER} sum", **variables)
+
+        self.assertIn("read 450015000, restored -1", self.succeeds(start("seq 30000")))
+        self.assertIn("read 450015000, restored 450015000", self.succeeds(start("seq 30000")))
+        self.succeeds(start("seq 30000", SKIP="1"))  # Its checkpoint still depends on all of it.
+        for other in ("seq 29999; echo 30001", "seq 29999", "seq 30001"):
+            self.assert_mismatch(start(other), "the same standard input")
+
+    def test_a_short_pipe_is_known_again_without_that_launcher(self):
+        self.succeeds(self.start_reader(f"echo 1 | {LANDFALL} run --max-restarts 1 {READER} sum"))
+        self.assert_mismatch(self.start_reader(f"echo 2 | {READER} sum"), "the same standard")
+        self.assertIn("restored 1", self.succeeds(self.start_reader(f"echo 1 | {READER} sum")))
+
+    def test_the_next_reader_of_one_pipe_is_another_job(self):
+        job = self.start_reader(f"seq 30000 | {LANDFALL} run --max-restarts 1 "
+                                f"sh -c '{READER} after && {READER} after'")
+        self.assert_mismatch(job, "the same standard input")
+        self.assertEqual(job.text.count("restored"), 1, job.text)
 
 
 class Members(DiskTest):
