@@ -93,7 +93,7 @@ Only it had 2×16 with 512 KiB on cores of their own, which gained little: 102 a
 
 An independent tester (a model) recorded 681 jobs under faults, with 1.77 million calls, and found no wrong byte. Its finds were the locked address space,
 the debugger and the free descriptor, which are mended, and one that is not: through `/proc/self/mem`, a page that a `userfaultfd` pager takes away during
-the step ends the job. Its programs on `memfd_secret` died of SIGBUS, as on 0.4.1, and that was not traced. Yama was not tried.
+the step ends the job. Its programs on `memfd_secret` died of SIGBUS, as on 0.4.1. So does one without Landfall that fills 64 MiB of it, while all-to-alls on 4 MiB succeed. Yama was not tried.
 
 ## What was left
 

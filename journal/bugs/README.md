@@ -9,6 +9,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [allocate-holds-back-error](allocate-holds-back-error.md) | A large `allocate` held back the error of a fault |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
 | [checkpoint-passes-bad-cout](checkpoint-passes-bad-cout.md) | A checkpoint is confirmed over output that an unsynchronized `std::cout` has lost |
@@ -34,10 +35,12 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see is saved and sent as an address |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
+| [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
 | [job-listens-on-all-addresses](job-listens-on-all-addresses.md) | A job on several cards listens on all of a machine's addresses |
 | [job-without-claim-cannot-show-its-turn](job-without-claim-cannot-show-its-turn.md) | A job without a claim could not show whether it was the later one |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
+| [join-fails-after-mpi-finalize](join-fails-after-mpi-finalize.md) | Under mpirun or srun, joining after MPI_Finalize failed now and then |
 | [judges-fault-lawful-schedules](judges-fault-lawful-schedules.md) | The simulator's judges fault some schedules that keep the promises |
 | [killed-writer-and-ranks-lose-checkpoint](killed-writer-and-ranks-lose-checkpoint.md) | A job of one node loses a checkpoint if its writer and then its ranks are killed |
 | [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
@@ -54,10 +57,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
 | [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
+| [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
 | [own-handler-hangs-in-mpi-call](own-handler-hangs-in-mpi-call.md) | Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waits 30 s for a rank that has exited |
-| [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
 | [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
@@ -74,6 +77,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
+| [upgrade-disowns-checkpoint-of-piped-input](upgrade-disowns-checkpoint-of-piped-input.md) | After an upgrade, a job with piped input was told that its checkpoint is another's |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
 | [woken-node-passes-step-that-failed](woken-node-passes-step-that-failed.md) | A machine that woke from a pause passed a barrier that had failed on all others |
@@ -83,7 +87,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | Entry | Bug |
 |---|---|
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |
-| [allocate-holds-back-error](allocate-holds-back-error.md) | A large `allocate` held back the error of a fault |
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
 | [allreduce-of-float16-overruns-buffer](allreduce-of-float16-overruns-buffer.md) | An allreduce of 16-bit floats gave wrong sums, and wrote beyond its array |
 | [asan-hides-mpis-threads](asan-hides-mpis-threads.md) | Under AddressSanitizer, MPI's threads hid deadlocks and stalled a serialized wait |
@@ -264,7 +267,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [idle-spare-lets-rebooted-loop-mix](idle-spare-lets-rebooted-loop-mix.md) | A rebooted machine that heard only the spare ran member 1 in one job with the others' member 3 |
 | [inactive-request-slows-pending-send](inactive-request-slows-pending-send.md) | A wait for an inactive request made the MPI library forget a pending one |
 | [incast-on-shallow-port-taken-for-dead-link](incast-on-shallow-port-taken-for-dead-link.md) | Puts overran a slow port with a short queue, and a live link was taken for dead |
-| [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [input-differs-after-first-mib](input-differs-after-first-mib.md) | A spare's input was compared only in its first MiB |
 | [interrupt-of-last-node-is-hidden-from-absent-spare](interrupt-of-last-node-is-hidden-from-absent-spare.md) | Ctrl-C on the last node leaves no word for an absent spare, and the next run fails |
 | [interrupted-spare-ends-job](interrupted-spare-ends-job.md) | SIGINT for a spare ended the job between attempts |
@@ -273,7 +275,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [job-of-more-ranks-erases-timeline](job-of-more-ranks-erases-timeline.md) | Under MPICH, a later job with more ranks erased the first one's timeline |
 | [job-sbatch-wraps-command-in-sh](job-sbatch-wraps-command-in-sh.md) | With a large input, `job.sbatch` failed to start a program in the working folder |
 | [join-fails-after-main-thread-ends](join-fails-after-main-thread-ends.md) | `Job()` failed once the main thread had ended |
-| [join-fails-after-mpi-finalize](join-fails-after-mpi-finalize.md) | Under mpirun or srun, joining after MPI_Finalize failed now and then |
 | [join-hangs-on-loader-lock](join-hangs-on-loader-lock.md) | Joining hung if a plugin's constructor waited for the thread that joined |
 | [joined-rank-stalls-mpich](joined-rank-stalls-mpich.md) | A joined rank that waited did not move MPICH |
 | [joining-ranks-learn-late-of-killed-launcher](joining-ranks-learn-late-of-killed-launcher.md) | Ranks that were joining learnt of a killed launcher after more than 5 s |
@@ -296,6 +297,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [later-job-refused-after-restart](later-job-refused-after-restart.md) | A job after the restored one was refused, if its like had come before |
 | [launcher-0-that-replaces-paused-one-is-never-called](launcher-0-that-replaces-paused-one-is-never-called.md) | A launcher that replaces a paused rendezvous host is never called |
 | [launcher-that-replaces-paused-one-is-never-called](launcher-that-replaces-paused-one-is-never-called.md) | A launcher that was started elsewhere for a paused machine was not called |
+| [lease-fails-in-silence](lease-fails-in-silence.md) | A lease that could not be written was not reported |
 | [leave-does-not-join-its-threads](leave-does-not-join-its-threads.md) | `leave` could return before the library's threads had ended |
 | [leaver-ends-job-behind-slow-leader](leaver-ends-job-behind-slow-leader.md) | A member that left rightly ended the job, if another's leader was slow |
 | [leaving-member-turns-mismatch-into-abort](leaving-member-turns-mismatch-into-abort.md) | A late third member turned a plan's `mismatch` into an abort |
@@ -387,7 +389,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [other-user-blocks-start-up](other-user-blocks-start-up.md) | Another local user could take the doorbells' names first |
 | [other-user-gets-ranks-memory](other-user-gets-ranks-memory.md) | Another user gets a rank's memory |
 | [other-user-takes-launchers-vote](other-user-takes-launchers-vote.md) | Another user's empty file left a launcher's successor without a vote |
-| [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
 | [overlapping-get-from-self-corrupts](overlapping-get-from-self-corrupts.md) | A put or get to oneself whose ends overlap gave wrong bytes |
 | [overload-hides-dead-link](overload-hides-dead-link.md) | A dead link was never reported beside a slow port or on a long path |
 | [own-bootstrap-hides-failure](own-bootstrap-hides-failure.md) | The launcher exited with 0 after a failed job that had a Bootstrap of its own |
@@ -402,6 +403,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [paused-sender-blocks-other-senders](paused-sender-blocks-other-senders.md) | A paused sender held up the other senders |
 | [paused-spare-lets-job-begin-afresh](paused-spare-lets-job-begin-afresh.md) | Returned launchers began afresh while the spare was paused |
 | [pending-receive-hides-deadlock](pending-receive-hides-deadlock.md) | A deadlock was not found beside a pending request, or in MPI_Waitany |
+| [piped-input-of-5-kb-ends-restartable-job](piped-input-of-5-kb-ends-restartable-job.md) | A pipe of over 4 KiB ended a job that could restart |
 | [plan-destructor-hangs-forked-child](plan-destructor-hangs-forked-child.md) | `~Plan` in a forked child waited for a copied mutex |
 | [plans-sharing-an-array-end-job](plans-sharing-an-array-end-job.md) | Two plans on the fields of one large array ended a healthy job |
 | [pmix-poll-counts-suspension](pmix-poll-counts-suspension.md) | Once Open MPI 4's server had stalled, a suspension counted against the start-up timeout |
@@ -425,6 +427,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [rebooted-loop-catches-up-too-late](rebooted-loop-catches-up-too-late.md) | Launchers gave up on a rebooted machine whose loop of runs was catching up |
 | [rebooted-loop-joins-next-member](rebooted-loop-joins-next-member.md) | A machine that rebooted in member 2 ran member 1 in one job with the others' member 3 |
 | [rebooted-machines-join-next-member-after-lost-run](rebooted-machines-join-next-member-after-lost-run.md) | After a lost run, rebooted machines ran member 1 in one job with the survivor's member 2 |
+| [recorded-handshake-allows-guessing](recorded-handshake-allows-guessing.md) | A recorded handshake allowed guessing the token offline |
 | [rejecting-cut-loses-job](rejecting-cut-loses-job.md) | A long cut by a firewall that resets TCP lost the job |
 | [relaunch-after-ctrl-c-on-cut-off-machine-ends-job](relaunch-after-ctrl-c-on-cut-off-machine-ends-job.md) | A cut-off machine's next launcher ended the job with its forerunner's Ctrl-C |
 | [relayed-alarm-taken-for-lost](relayed-alarm-taken-for-lost.md) | On a long path, an alarm that was being relayed was taken for lost |
@@ -563,6 +566,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [spare-outlives-job-that-left-at-sigterm](spare-outlives-job-that-left-at-sigterm.md) | A spare waited for a job whose ranks had all left at SIGTERM |
 | [spare-releases-rebooted-loop](spare-releases-rebooted-loop.md) | A rebooted machine gave up with the spare, and its member 2 then joined the others' member 4 |
 | [spare-runs-on-longer-input](spare-runs-on-longer-input.md) | A spare's longer input was taken for the same |
+| [spare-with-other-path-is-refused-the-disk](spare-with-other-path-is-refused-the-disk.md) | A spare in another working folder was refused its own run's checkpoint |
 | [spare-without-shared-folder-stops-disk-in-silence](spare-without-shared-folder-stops-disk-in-silence.md) | A spare without the shared folder stops the disk in silence |
 | [spares-short-cut-stops-next-run](spares-short-cut-stops-next-run.md) | A spare that missed the end of a run stopped the next one |
 | [sparse-heap-filled-on-reuse](sparse-heap-filled-on-reuse.md) | Allocating sparse bytes again touched all their pages |
@@ -571,6 +575,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [split-refused-halfway](split-refused-halfway.md) | A large `split` was refused on one rank after its first step |
 | [srun-drops-last-checkpoint-after-crash](srun-drops-last-checkpoint-after-crash.md) | `srun` drops the last checkpoint after a crash |
 | [stale-file-handle-drops-checkpoints-in-silence](stale-file-handle-drops-checkpoints-in-silence.md) | A stale file handle drops checkpoints in silence |
+| [stand-in-leaves-checkpoint-unmarked](stand-in-leaves-checkpoint-unmarked.md) | A checkpoint that was sealed without node 0 had no `was-whole` |
 | [started-calls-grow-memory-under-mpich-4](started-calls-grow-memory-under-mpich-4.md) | Started calls with a derived type leaked under MPICH 4.0 |
 | [started-step-on-stalled-disk-taken-for-pause](started-step-on-stalled-disk-taken-for-pause.md) | A started step on a mapped file was taken for a paused rank when the disk stalled |
 | [starved-engine-splits-survivors](starved-engine-splits-survivors.md) | On a long path, an engine that waited for a core split the survivors |
@@ -614,6 +619,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [timelines-side-by-side-lost-in-rank-containers](timelines-side-by-side-lost-in-rank-containers.md) | With a container for each rank under MPICH, jobs side by side erased each other's timelines |
 | [transpose-in-place-holds-back-error](transpose-in-place-holds-back-error.md) | A transpose in place held back its error, and took five times its memory |
 | [twin-launchers-run-on-both-sides-of-cut](twin-launchers-run-on-both-sides-of-cut.md) | If a launcher that is only cut off is started again, both sides of a cut could run the job |
+| [two-jobs-get-one-mpi-name](two-jobs-get-one-mpi-name.md) | Two jobs with one run id had one name for MPI |
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
 | [two-node-launcher-calls-finished-job-failed](two-node-launcher-calls-finished-job-failed.md) | In a job of two nodes, a replaced launcher still said that the finished job had failed |
 | [two-nodes-follow-each-other](two-nodes-follow-each-other.md) | Two survivors each took the other's verdict |
@@ -643,6 +649,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [waitall-fails-beside-persistent-allreduce](waitall-fails-beside-persistent-allreduce.md) | MPI_Waitall failed beside a persistent collective of MPICH's |
 | [waitall-hides-fault](waitall-hides-fault.md) | MPI_Waitall and MPI_Testall hid a failed request behind one of MPI's |
 | [wary-launchers-wait-for-ever](wary-launchers-wait-for-ever.md) | Two launchers that had each seen an earlier run waited for each other for ever |
+| [wide-fortran-kinds-restore-into-each-other](wide-fortran-kinds-restore-into-each-other.md) | A `real(10)` array restored into `real(16)` |
 | [woken-node-ends-restart-with-success](woken-node-ends-restart-with-success.md) | A woken launcher ended a running restart with status 0 |
 | [woken-rank-reads-freed-array](woken-rank-reads-freed-array.md) | A rank that woke from a pause read an array that its owner had freed |
 | [wrapped-rank-killed-in-its-grace](wrapped-rank-killed-in-its-grace.md) | A program inside a wrapper was killed 3 s into its grace |
