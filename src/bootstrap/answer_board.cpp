@@ -8,7 +8,9 @@
 #include <array>
 #include <atomic>
 #include <climits>
+#include <thread>
 
+#include "base/clock.hpp"
 #include "base/fd.hpp"
 
 namespace landfall {
@@ -27,6 +29,9 @@ struct AnswerBoard::Header {
   std::array<char, 32> version;
   std::atomic<bool> serves_mpi;
   std::atomic<bool> tells_to_end;
+
+  std::atomic<bool> holds_errors;
+  std::atomic<Time> allows_errors_until;  ///< Zero if the launcher cannot be replaced.
 };
 
 AnswerBoard::AnswerBoard(int fd) : fd_(fd) {
@@ -51,6 +56,21 @@ void AnswerBoard::set_serves_mpi() { header_->serves_mpi = true; }
 bool AnswerBoard::tells_to_end() const { return header_->tells_to_end; }
 
 void AnswerBoard::tell_to_end() { header_->tells_to_end = true; }
+
+void AnswerBoard::allow_errors(std::optional<Time> until) {
+  if (until) header_->allows_errors_until = *until;
+  header_->holds_errors = !until;
+}
+
+void AnswerBoard::await_leave_for_error() const {
+  const Time launcher_is_awake = clock_now() + std::chrono::seconds(1);
+  const auto may_be_waking = [&] {
+    const Time until = header_->allows_errors_until;
+    return until != Time() && until < clock_now() && clock_now() < launcher_is_awake;
+  };
+  while (may_be_waking() || header_->holds_errors)
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+}
 
 void AnswerBoard::post(std::string_view answer) {
   if ((header_->state & kFailed) != 0) return;

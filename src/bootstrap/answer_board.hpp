@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+
+#include "base/time.hpp"
 
 namespace landfall {
 
@@ -28,6 +31,12 @@ class AnswerBoard {
   /// Whether the launcher gives its ranks a signal to end. It says so here first.
   bool tells_to_end() const;
   void tell_to_end();
+
+  /// Ranks get their job's error only while the launcher knows that it has not been replaced. With
+  /// nothing, it is finding out, and kills them if it has.
+  void allow_errors(std::optional<Time> until);
+  /// Waits for that. A launcher that alone is paused holds it up only for a moment.
+  void await_leave_for_error() const;
 
   void post(std::string_view answer);
   void fail(std::string_view reason);

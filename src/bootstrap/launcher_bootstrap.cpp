@@ -130,7 +130,9 @@ HaltReporter::HaltReporter() {
   if (!link) return;
   try {
     rank_ = number_from(kRankVariable);
-    socket_ = open_link(*link).socket;
+    const auto [socket, board] = open_link(*link);
+    socket_ = socket;
+    board_.emplace(board);
   } catch (const Error&) {
     // This is a rank's child, whose jobs are not the launcher's.
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "bootstrap/answer_board.hpp"
 #include "landfall/bootstrap.hpp"
 
 // What `landfall run` and its ranks agree on. All ranks inherit the same two descriptors, so the
@@ -16,6 +17,8 @@ inline constexpr const char* kRankVariable = "LANDFALL_RANK";
 inline constexpr const char* kSizeVariable = "LANDFALL_SIZE";
 /// How many restarts came before this attempt. Set only if the job may have any.
 inline constexpr const char* kRestartsVariable = "LANDFALL_RESTARTS";
+/// Tells apart the attempts that have used no restart, and is not set in any other.
+inline constexpr const char* kRetryVariable = "LANDFALL_RETRY";
 /// The two descriptors and their inodes, which show whether a wrapper has reused the numbers.
 inline constexpr const char* kLinkVariable = "LANDFALL_LAUNCHER";
 /// Begins PMIX_NAMESPACE if the PMI variables are those of `landfall run`, which are for MPI alone.
@@ -59,12 +62,17 @@ class HaltReporter {
 
   /// Never waits. One rank's report is enough for its launcher.
   void report(const Error& error) const;
+  /// As in AnswerBoard.
+  void await_leave_for_error() const {
+    if (board_) board_->await_leave_for_error();
+  }
   /// Hands over the file of the node's Bulletin. It waits while the launcher is behind.
   void send_bulletin(int file) const;
 
  private:
   int socket_ = -1;
   int rank_ = 0;
+  std::optional<AnswerBoard> board_;
 };
 
 }  // namespace landfall

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <stdio_ext.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <csignal>
 #include <cstdio>
@@ -83,14 +84,24 @@ std::string name_of(FILE* stream) {
 }
 
 /// The C library drops its buffer when a write fails. A program may look for that only as it ends,
-/// and a restart would have cleared the error by then. Errors of pipes and sockets are routine, and
-/// programs go on without their standard error.
+/// and a restart would have cleared the error by then. A terminal keeps nothing anyway.
 bool has_lost_output(FILE* stream) {
   if (::ferror_unlocked(stream) == 0 || ::__fwritable(stream) == 0) return false;
   const int descriptor = ::fileno(stream);
   struct stat file {};
-  return descriptor != STDERR_FILENO && ::fstat(descriptor, &file) == 0 && S_ISREG(file.st_mode) &&
-         (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
+  if (::fstat(descriptor, &file) != 0 || (::fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY)
+    return false;
+  // The error of a socket that was last read may be a mere timeout.
+  return S_ISREG(file.st_mode) ||
+         ((S_ISFIFO(file.st_mode) || S_ISSOCK(file.st_mode)) && ::__fwriting(stream) != 0);
+}
+
+/// The stream does not keep its errno.
+std::string hint_at_full_disk(FILE* stream) {
+  struct statvfs disk {};
+  const bool is_full =
+      ::fstatvfs(::fileno(stream), &disk) == 0 && disk.f_blocks != 0 && disk.f_bavail == 0;
+  return is_full ? fmt::format(" ({})", std::generic_category().message(ENOSPC)) : "";
 }
 
 void flush_c_streams(Losses& losses) {
@@ -104,10 +115,9 @@ void flush_c_streams(Losses& losses) {
       losses.note(error, name_of(stream));
     } else if (has_lost_output(stream)) {
       losses.note(
-          fmt::format("cannot flush {}: an earlier write has failed. If the program has dealt with "
-                      "that, let it "
-                      "call clearerr",
-                      name_of(stream)));
+          fmt::format("cannot flush {}: an earlier write has failed{}. If the program has dealt "
+                      "with that, let it call clearerr",
+                      name_of(stream), hint_at_full_disk(stream)));
     }
   }
 }
@@ -128,6 +138,11 @@ std::optional<std::string> flush_buffers() {
 }
 
 }  // namespace
+
+void keep_lines_whole() {
+  const bool is_unbuffered = ::__fbufsize(stdout) == 1;
+  if (!is_unbuffered) ::setlinebuf(stdout);
+}
 
 std::optional<std::string> flush_output(const std::function<void()>& check) {
   if (auto loss = flush_buffers()) return loss;

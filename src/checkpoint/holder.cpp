@@ -97,7 +97,7 @@ Packet Holder::receive(const Fd& answers) const {
 void Holder::flush() const {
   if (socket_ < 0 && registration_.checkpoint_dir().empty()) return;
   // The buffer is gone, so no later checkpoint could be whole. A restart writes it again.
-  if (const auto loss = flush_output()) give_up("its checkpoint " + *loss);
+  if (const auto loss = flush_output([&] { job_.check(); })) give_up("its checkpoint " + *loss);
 }
 
 void Holder::claim() {
@@ -170,7 +170,7 @@ void Holder::stop_to_move() const {
   } catch (const Error&) {
     // The first have been killed.
   }
-  while (send_packet(socket_, pack_request(kMovingRequest, {})) < 0 && errno == EAGAIN) {
+  while (send_packet(socket_, pack_request(kMovingRequest, {})) == EAGAIN) {
     std::this_thread::sleep_for(2ms);
   }
   for (;;) std::raise(SIGSTOP);

@@ -18,6 +18,7 @@
 #include "bootstrap/launcher_checkpoints.hpp"
 #include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "checkpoint/flush_output.hpp"
 #include "checkpoint/input_watch.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
@@ -151,6 +152,7 @@ void Registration::joined(const Shares& sums) {
   identity_.commands = sums[0];
   identity_.input_hash = sums[2];
   if (has_all_ranks_) job_ = std::to_string(sums[1]);
+  if (can_restart_ || !checkpoint_dir_.empty()) keep_lines_whole();
   tell(kJobJoinedRequest, {job_, std::to_string(sums[0])});
 }
 

@@ -92,6 +92,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   } else if (is_message(request, kLeftRequest, 1)) {
     outcome_.note_leave(rank, Outcome::Witness::bootstrap);
   } else if (is_message(request, kReportRequest, 5) || is_message(request, kHaltRequest, 5)) {
+    has_halted_ = true;
     if (request.front() == kHaltRequest && !outcome_.is_in_mpi(rank)) return;
     const auto number = [](const std::string& text) {
       return text.empty() ? -1 : static_cast<int>(parse_count(text, 0, kMaxRanks));

@@ -40,6 +40,11 @@ class GatherService {
 
   /// Before the ranks get a signal to end, so that no Job that leaves for it counts as finished.
   void tell_to_end() { board_.tell_to_end(); }
+
+  void allow_errors(std::optional<Time> until) { board_.allow_errors(until); }
+  /// Whether the job of a rank here has failed.
+  bool has_halted() const { return has_halted_; }
+
   void answer(std::string_view bytes);
   /// No gather can succeed any more. That is a failure only if one is under way, or begins later.
   /// It then counts against `culprit`, the node where a rank has exited, if there is one.
@@ -78,6 +83,7 @@ class GatherService {
   Bulletins bulletins_;
   std::map<int, std::string> contributions_;  ///< Of the gather under way.
   std::set<int> entering_mpi_;  ///< The ranks that have called MPI_Init, until all have.
+  bool has_halted_ = false;
   bool is_in_fence_ = false;
   bool awaits_first_fence_ = false;
   std::map<int, pid_t> joined_;

@@ -55,17 +55,16 @@ void Leftovers::advance(Time now) {
   if (now >= next_kill_) kill_all(now);
 }
 
-std::vector<Process> Leftovers::find_helpers(const ProcessTable& table) const {
+std::vector<Process> find_helpers(const ProcessTable& table, const std::set<pid_t>& killed) {
   std::vector<Process> found = table.family(::getpid());
-  std::erase_if(found, [&](const Process& each) {
-    return each.is_landfalls() || killed_.contains(each.pid);
-  });
+  std::erase_if(
+      found, [&](const Process& each) { return each.is_landfalls() || killed.contains(each.pid); });
   return found;
 }
 
 void Leftovers::sweep(Time now) {
   const ProcessTable table;
-  for (const Process& helper : find_helpers(table)) {
+  for (const Process& helper : find_helpers(table, killed_)) {
     if (helper.stopped) ::kill(helper.pid, SIGCONT);
   }
   for (const Process& child : table.children(::getpid())) {
@@ -77,7 +76,7 @@ void Leftovers::sweep(Time now) {
 Duration Leftovers::wait_or_terminate(Time now) {
   if (has_terminated_) return 0s;
   const ProcessTable table;
-  const std::vector<Process> helpers = find_helpers(table);
+  const std::vector<Process> helpers = find_helpers(table, killed_);
   const bool has_work = awaits_helpers_ && !helpers.empty();
   if (now < end_of_grace_ && (has_work || !find_writers(table).empty())) {
     if (has_work && !std::exchange(has_told_of_wait_, true)) {

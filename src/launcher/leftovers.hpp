@@ -9,6 +9,9 @@ namespace landfall {
 inline constexpr Duration kSweepInterval = std::chrono::milliseconds(500);
 inline constexpr Duration kTermToKill = std::chrono::seconds(2);
 
+/// All descendants that are not Landfall's own, nor among the `killed`.
+std::vector<Process> find_helpers(const ProcessTable& table, const std::set<pid_t>& killed);
+
 /// Sees out what is left once an attempt's ranks are gone: engines, writers, and the helpers that
 /// ranks have started, such as the filters of their output.
 class Leftovers {
@@ -25,7 +28,6 @@ class Leftovers {
   bool are_gone() const { return can_end_no_more_ || !has_children(); }
 
  private:
-  std::vector<Process> find_helpers(const ProcessTable& table) const;
   void sweep(Time now);
   /// Returns the time until the next call.
   Duration wait_or_terminate(Time now);

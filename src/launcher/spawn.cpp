@@ -107,6 +107,7 @@ std::vector<std::string> Spawner::environment_of(const Launch& launch, int rank,
                    {"LANDFALL_ENGINE_CPUS", format_ranges(engine_cpus_)}};
   if (!inheritance.route.empty()) own[kRouteVariable] = inheritance.route;
   if (inheritance.restarts) own[kRestartsVariable] = std::to_string(*inheritance.restarts);
+  if (inheritance.retry != 0) own[kRetryVariable] = std::to_string(inheritance.retry);
   own.merge(inheritance.pmi->variables_of(rank));
   std::vector<std::string> entries;
   for (char** inherited = environ; *inherited != nullptr; ++inherited) {

@@ -26,6 +26,7 @@ struct Inheritance {
   std::optional<int> restarts;  ///< So far, if the job may have any.
   int input = STDIN_FILENO;     ///< For rank 0.
   const PmiService* pmi = nullptr;
+  std::uint32_t retry = 0;
 };
 
 struct Spawned {

@@ -195,6 +195,22 @@ void Supervisor::kill_ranks(Time now) {
   begin_ending(now, 0s);
 }
 
+bool Supervisor::kill_at_once(Time now, bool with_helpers) {
+  const std::vector<Process> helpers = find_helpers(ProcessTable(), killed_);
+  const bool has_any = with_helpers ? !helpers.empty() : !running_.empty();
+  if (!has_any) return false;
+  // Stopped first, so that no filter sees the end of its input, and flushes.
+  for (const int signal : {SIGSTOP, SIGKILL}) {
+    for (const Process& each : helpers) {
+      if (with_helpers) ::kill(each.pid, signal);
+    }
+  }
+  fail("this node is out of touch with the other launchers");
+  kill_ranks(now);
+  end_stragglers(now);
+  return true;
+}
+
 void Supervisor::handle(const Fields& message) {
   if (is_message(message, message::kStart, 2)) {
     if (!started_ && !outcome_.failed()) start_ranks(message[1], message[2]);
@@ -216,6 +232,7 @@ void Supervisor::start_ranks(const std::string& route, const std::string& tag) {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
     if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
+    inheritance.retry = retry_;
     inheritance.pmi = &pmi_.emplace(
         launch_, tag, LauncherLink{inheritance.socket, inheritance.board}, spawner_.mpi_files());
     pmi_->watch_with(sockets_.get());

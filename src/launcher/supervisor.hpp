@@ -33,6 +33,8 @@ class Supervisor {
   void handle_signal(const ReceivedSignal& signal, Time now);
   /// Replaces the launcher's standard input as rank 0's. Before the first advance().
   void set_input(int fd) { input_ = fd; }
+  /// A number of its own for an attempt that uses no restart. Before the first advance().
+  void set_retry(std::uint32_t number) { retry_ = number; }
   /// For a failure that the ranks may not learn of otherwise, while they wait to join.
   void fail(const std::string& cause);
   /// Ends sooner the ranks that cannot handle an error. The others keep their grace, in which they
@@ -40,6 +42,13 @@ class Supervisor {
   void expect_restart(Time now);
   /// Without a SIGTERM first, which a program may answer by leaving the job as if it had finished.
   void kill_ranks(Time now);
+  /// The same within this call, and if asked for, with all that the ranks have started. Returns
+  /// whether there was anything to kill.
+  bool kill_at_once(Time now, bool with_helpers);
+  /// As in AnswerBoard.
+  void allow_errors(std::optional<Time> until) { gather_.allow_errors(until); }
+  /// Also if the ranks compute, and have yet to get their error.
+  bool has_job_failed() const { return outcome_.failed() || gather_.has_halted(); }
 
   /// Whether every process that the attempt started is gone, or cannot be ended.
   bool is_over() const;
@@ -103,6 +112,7 @@ class Supervisor {
   std::set<pid_t> killed_;
   std::optional<Leftovers> leftovers_;  ///< Once the ranks are gone.
   OutputReceipt last_output_;
+  std::uint32_t retry_ = 0;
   int input_ = STDIN_FILENO;
   bool started_ = false;
   bool failure_announced_ = false;

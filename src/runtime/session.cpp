@@ -191,6 +191,7 @@ void Session::report(std::uint64_t step) {
   if (reported_.exchange(true)) return;
   report_halt(*cause);  // The rank may exit before its watching thread has run.
   bootstrap_->report(blame(*cause, step));
+  halt_reporter_.await_leave_for_error();
 }
 
 void Session::report_halt(const Cause& cause) const try {

@@ -160,9 +160,11 @@ bool find_taken(std::filesystem::path& path, const std::string& job_mark) {
 }
 
 /// Moves `path` on to the first file that is new or an earlier run's, and starts that afresh. Marks
-/// alone do not tell, since spawned jobs and ranks in containers have their own.
+/// alone do not tell, since spawned jobs and ranks in containers have their own. With a folder for
+/// checkpoints, any earlier timeline may be of a shift that this one continues.
 void take_free(std::filesystem::path& path, const std::string& job_mark) {
   const std::filesystem::path first = path;
+  const bool has_shifts = environment_value("LANDFALL_CHECKPOINT_DIR").has_value();
   std::int64_t run_start = kProgramStart;
   for (int job = 2;; path = beside(first, "job", job++)) {
     const Fd file = open_timeline(path);
@@ -172,6 +174,7 @@ void take_free(std::filesystem::path& path, const std::string& job_mark) {
       run_start = std::min(run_start, opened.value_or(run_start));
       continue;
     }
+    if (has_shifts && !opening_of(path).empty()) continue;
     // It has one event, so that every later one can start with its comma.
     const std::string opening = fmt::format(
         R"([{{"ph":"M","name":"process_name","pid":1,"args":{{"name":"node 0",{},{},{}{}}}}})",
@@ -313,13 +316,15 @@ class TimelineFile::Writer {
 TimelineFile::TimelineFile(std::filesystem::path path, int restarts, std::uint64_t job_id,
                            int rank) {
   if (restarts != 0) path = beside(path, "restart", restarts);
+  const int retry = std::atoi(environment_value(kRetryVariable).value_or("0").c_str());
+  if (retry != 0) path = beside(path, "retry", retry);
   const std::filesystem::path first = path;
   Fd file;
   try {
     file = claim(path, job_id);
   } catch (const Error& error) {
     // A bad path shows at the start. Later the disk may be full, and the work so far is at stake.
-    if (restarts == 0 && path == first) throw;
+    if (restarts == 0 && retry == 0 && path == first) throw;
     log_line("rank {} goes on without a timeline: {}", rank, error.what());
   }
   writer_ = std::make_shared<Writer>(std::move(file), rank);

@@ -26,6 +26,7 @@ constexpr auto kNoSettings = std::to_array<Text>({
     "RANK",
     "RECEIPTS",
     "RENDEZVOUS_ROUTE",
+    "RETRY",
     "SIZE",  //
     "DIR",
     "HOME",

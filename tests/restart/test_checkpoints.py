@@ -314,11 +314,16 @@ class Output(LaunchTest):
                 self.assertRegex(self.succeeds(job),
                                  "from step 1: .*history: an earlier write has failed")
 
-    def test_whose_loss_the_program_may_have_handled_ends_nothing(self):
-        for how in "clearerr", "pipe", "stderr":
+    def test_whose_loss_the_program_has_handled_ends_nothing(self):
+        self.assertNotIn("restart", self.succeeds(self.launch(
+            "--max-restarts 1", SAVER, "handle_failed_write=clearerr", "save=1")))
+
+    def test_that_a_pipe_or_standard_error_has_refused_ends_the_attempt_too(self):
+        for how in "pipe", "stderr":
             with self.subTest(how):
-                self.assertNotIn("restart", self.succeeds(self.launch(
-                    "--max-restarts 1", SAVER, f"handle_failed_write={how}", "save=1")))
+                job = self.launch("--max-restarts 1", SAVER, "save=1#0",
+                                  f"handle_failed_write={how}#0", "save=2#0", "restore")
+                self.assertRegex(self.succeeds(job), "from step 1: .*an earlier write has failed")
 
     def test_of_a_muted_stream_is_kept(self):
         job = self.launch("--max-restarts 1", SAVER, "buffer=history#0", "mute", "save=1#0",

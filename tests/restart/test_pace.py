@@ -44,7 +44,8 @@ class Moves(MoveTest):
 
     def test_leave_a_slow_machine_at_a_checkpoint_and_use_no_restart(self):
         for machine in range(self.NODES + self.SPARES):
-            self.boot(machine, "--max-restarts 1", SAVER, "restore", "save_until=go")
+            self.boot(machine, f"--max-restarts 1 --timeline steps{machine}.json", SAVER,
+                      "restore", "save_until=go")
         self.await_text("saved 1\n", self.NODES)
         self.slow_down_until(lambda: "restored" in self.launchers[3].text)
         (self.folder / "go").touch()
@@ -55,6 +56,7 @@ class Moves(MoveTest):
                       "slow machine; launcher 3 replaces launcher 1 as node 1", self.text)
         self.assertEqual(self.text.count(f"restored {step} whole"), self.NODES, self.text)
         self.assertNotRegex(self.text, r"rank \d: (?!saved|restored)")
+        self.assertEqual(len(list(self.folder.glob("steps0.*json"))), 2, "a timeline is gone")
 
 
 class FailedMoves(MoveTest):

@@ -174,6 +174,7 @@ void AttemptAgreement::advance(Time now) {
     step();
   } while (self_.phase != before && self_.phase != LauncherPhase::idle);
   if (quitter_ && !may_yet_follow_quitter()) quitter_.reset();
+  watch_fence();
   self_.outlook.is_on_hold = held_at_ >= awake_ - kLongestHeartbeat;
   self_.outlook.awaits_other_run = other_run_at_ >= awake_ - kLongestHeartbeat;
 }

@@ -16,6 +16,9 @@ namespace landfall {
 /// A shutdown signals all processes of a machine, or all machines, within this time.
 inline constexpr Duration kShutdownSpread = std::chrono::seconds(1);
 
+/// A launcher that may be replaced has killed its ranks this long after their job has failed.
+inline constexpr Duration kTimeToFence = std::chrono::seconds(1);
+
 struct AttemptRules {
   int places = 1;
   int spares = 0;
@@ -135,6 +138,12 @@ class AttemptAgreement {
   bool may_restart() const;
   /// The same, or else whether this attempt may turn out to have used no restart.
   bool may_run_again() const;
+  /// Whether another attempt could begin without this launcher's knowledge, if this one failed.
+  bool may_be_replaced() const;
+  bool is_replaced() const { return self_.newest_ballot > plan_.ballot; }
+  /// Whether the ranks of all earlier attempts are gone, or have had the time to be killed.
+  bool are_old_ranks_gone() const;
+  bool has_heard_all_within(Duration time) const;
   /// Whether the launcher may exit. It stays until the others know how the job has ended.
   bool is_over() const;
   /// Once it is over: whether the others may go on, and so need its vote from a successor.
@@ -171,6 +180,13 @@ class AttemptAgreement {
   struct Quitter {
     LastWords words;
     Duration heard_at{};
+  };
+
+  /// What this launcher has heard of an attempt.
+  struct Sighting {
+    Duration ran_at{};
+    bool saw_silence = false;
+    bool lacked_guides = false;  ///< Nobody may know which of its members are unheard.
   };
 
   /// This launcher's vote is lent to a plan.
@@ -258,6 +274,9 @@ class AttemptAgreement {
   bool is_long_unheard(const Member& member) const;
   void watch_steps();
 
+  void watch_fence();
+  std::uint32_t find_oldest_ranks() const;
+
   Duration heartbeat_period() const;
 
   AttemptRules rules_;
@@ -301,7 +320,8 @@ class AttemptAgreement {
   std::optional<Duration> other_run_at_;
   Duration offered_at_{};
   Duration stepped_at_{};
-  std::optional<Duration> paced_since_;  ///< When this attempt first had a pace.
+  std::map<std::uint32_t, Sighting> sightings_;  ///< By ballot.
+  std::optional<Duration> paced_since_;          ///< When this attempt first had a pace.
   Duration told_to_end_at_{};
   Duration stayer_seen_at_{};
   Duration heir_wanted_at_{};  ///< When it last heard of any launcher with pieces to hand on.

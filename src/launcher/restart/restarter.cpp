@@ -15,6 +15,7 @@
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
 #include "launcher/restart/data_probe.hpp"
+#include "launcher/restart/fence.hpp"
 #include "launcher/restart/handover.hpp"
 #include "launcher/restart/standard_input.hpp"
 #include "launcher/restart/vote_record.hpp"
@@ -106,7 +107,7 @@ class Restarter {
                     .inherited = record_ ? record_->vote() : Vote{},
                     .vouches = launch.restarts.predecessor_is_dead},
                    launch.seat ? launch.seat->run : RunId{}, clock_now()),
-        input_(settings.startup_timeout),
+        input_(settings.startup_timeout, meeting ? kShutdownSpread : 0s),
         checkpoints_(launch.layout, rules_.places, input_) {
     if (!meeting) return;
     const Party party{
@@ -138,12 +139,14 @@ class Restarter {
     Attempt(Restarter& owner, const AttemptPlan& plan, int place)
         : launch(at_place(owner.launch_, place)),
           line(plan, place, owner.settings_.startup_timeout, owner.mesh_ ? &*owner.mesh_ : nullptr),
-          supervisor(launch, owner.settings_, owner.spawner_, line, &owner.checkpoints_) {}
+          supervisor(launch, owner.settings_, owner.spawner_, line, &owner.checkpoints_),
+          fence(owner.agreement_, supervisor, owner.settings_.silence, clock_now()) {}
 
     Launch launch;
     AttemptLine line;
     Supervisor supervisor;
-    bool holds_start = false;  ///< For the votes, the input's check and the line about the restart.
+    AttemptFence fence;
+    bool holds_start = false;  ///< For votes, old ranks, the input and the line about the restart.
     std::future<void> line_is_written;
     bool is_reaped = false;
     Time next_look;            ///< At whether the job is suspended.
@@ -163,7 +166,7 @@ class Restarter {
     if (attempt_ && (attempt_->is_reaped || attempt_->holds_start))
       deadline = std::min(deadline, since + kWorkPoll);
     if (attempt_ && !attempt_->is_reaped)
-      deadline = std::min(deadline, attempt_->supervisor.deadline());
+      deadline = std::min({deadline, attempt_->supervisor.deadline(), attempt_->fence.deadline()});
     const int ranks_fd = attempt_ ? attempt_->supervisor.fd() : -1;
     loop_.wait({signals_.fd(), probe_ ? probe_->fd() : -1, ranks_fd}, deadline);
     if (mesh_) let_news_gather(since, ranks_fd);
@@ -200,6 +203,7 @@ class Restarter {
     if (probe_) probe_data_network(now);
     if (attempt_) supervise(now);
     agreement_.advance(now);
+    if (attempt_ && mesh_) attempt_->fence.advance(now);
     if (record_) record_->write(agreement_.status().vote);
     give_advice(now);
     // As a node's keeper does. The kernel hangs up on a stopped group once its last rank is gone.
@@ -275,6 +279,7 @@ class Restarter {
     interrupt_ = signal.number;
     // Whoever cancels a job with SIGTERM sends it to every launcher.
     if (signal.number != SIGINT && mesh_ && agreement_.may_run_again()) {
+      input_.note_shutdown();
       agreement_.note_shutdown();
     } else {
       agreement_.note_interrupt("interrupted by " + signal_name(signal.number));
@@ -318,6 +323,7 @@ class Restarter {
     const AttemptPlan& plan = agreement_.plan();
     const int place = agreement_.status().history.place;
     attempt_.emplace(*this, plan, place);
+    if (plan.is_retry) attempt_->supervisor.set_retry(plan.ballot);
     if (!plan.is_first && place == 0)
       attempt_->line_is_written = log_in_background(describe_restart(plan, rules_));
     checkpoints_.begin_attempt(plan, attempt_->launch);
@@ -342,7 +348,8 @@ class Restarter {
         agreement_.note_interrupt(input.trouble);
     } else if (input.is_checked) {
       agreement_.note_input(input.digest);
-      if (agreement_.has_settled_votes() && std::exchange(attempt_->holds_start, false))
+      if (agreement_.has_settled_votes() && agreement_.are_old_ranks_gone() &&
+          std::exchange(attempt_->holds_start, false))
         attempt_->line.start();
     }
   }
@@ -354,8 +361,7 @@ class Restarter {
     if (attempt_->supervisor.outcome().is_a_rank_leaving()) agreement_.note_suspension();
     if (rules_.step_timeout != 0s && now >= attempt_->next_look) {
       attempt_->next_look = now + rules_.step_timeout / 4;
-      // Ctrl-Z stops the launcher and its ranks, but not this process.
-      if (ProcessTable().family(::getppid()).front().stopped) agreement_.note_suspension();
+      if (attempt_->supervisor.is_suspended()) agreement_.note_suspension();
     }
     checkpoints_.set_wants_to_move(bulletins.slow() && agreement_.may_move());
     if (checkpoints_.have_stopped_to_move())

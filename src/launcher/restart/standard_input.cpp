@@ -53,7 +53,8 @@ Duration modification_time() {
 
 }  // namespace
 
-StandardInput::StandardInput(Duration patience) : patience_(patience) {
+StandardInput::StandardInput(Duration patience, Duration shutdown_spread)
+    : patience_(patience), shutdown_spread_(shutdown_spread) {
   struct stat status {};
   checked(::fstat(STDIN_FILENO, &status), "examine the standard input");
   if (S_ISFIFO(status.st_mode)) kind_ = Kind::pipe;
@@ -78,6 +79,7 @@ int StandardInput::begin_attempt(const InputDigest& earlier) {
   } else if (kind_ == Kind::device && earlier.has_ended) {
     ranks_end_ = std::move(open_pipe()[0]);  // Rank 0 had an empty input, which a terminal is not.
   }
+  if (pollfd ended{STDIN_FILENO, POLLRDHUP, 0}; ::poll(&ended, 1, 0) > 0) shutdown_spread_ = {};
   modified_at_ = modification_time();
   publish({});
   fed_ = 0;
@@ -162,6 +164,11 @@ void StandardInput::publish(State state) {
 
 bool StandardInput::is_stopped() const { return wait_readable(stop_, clock_now()); }
 
+bool StandardInput::is_true_end() const {
+  if (wait_readable(stop_, clock_now() + shutdown_spread_)) return !is_shut_down_;
+  return !is_shut_down_ || !wait_readable(stop_, kNever);
+}
+
 void StandardInput::serve(const InputDigest& earlier) {
   const bool is_stream = feeders_end_.get() >= 0;
   if (is_stream && std::max(earlier.bytes, seen_.bytes) > kRecordedBytes) {
@@ -235,6 +242,7 @@ std::string StandardInput::record_more(Time deadline) {
     read_error_ = errno;
     return "";
   }
+  if (count == 0 && !is_true_end()) return "";
   peeked_ = count;
   chunk.resize(peeked_);
   seen_.has_ended = chunk.empty();

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -30,7 +31,8 @@ class StandardInput {
   };
 
   /// `patience` is for a stream that stalls before it has given what rank 0 had before.
-  explicit StandardInput(Duration patience);
+  /// The end of a live stream counts only if no shutdown comes within `shutdown_spread`.
+  StandardInput(Duration patience, Duration shutdown_spread);
   StandardInput(const StandardInput&) = delete;
   StandardInput& operator=(const StandardInput&) = delete;
   ~StandardInput() { end_attempt(); }
@@ -43,6 +45,8 @@ class StandardInput {
   /// Reads ahead as far as another run's rank 0 had come. Another thread then tells `answer`
   /// whether the stream is the same.
   void compare(const InputDigest& stored, const std::function<void(bool)>& answer);
+  /// It ends the stream's writer too, and the job goes on elsewhere.
+  void note_shutdown() { is_shut_down_ = true; }
 
  private:
   enum class Kind { device, file, pipe, socket };
@@ -65,9 +69,13 @@ class StandardInput {
   void consume_what_was_read();
   void follow_growth(InputDigest& digest) const;
   bool is_stopped() const;
+  /// Waits for that, or for the end of the attempt.
+  bool is_true_end() const;
   void publish(State state);
 
   Duration patience_;
+  Duration shutdown_spread_;
+  std::atomic<bool> is_shut_down_ = false;
   Kind kind_ = Kind::device;
   off_t start_ = 0;            ///< In a file.
   Duration modified_at_{};     ///< Of a file, as the attempt began.

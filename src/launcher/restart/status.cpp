@@ -31,8 +31,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherId, launcher, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, addresses, port, kind)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, allows_move, is_on_hold,
-                                   awaits_other_run, is_outage, advice, last_words, targets, survey)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, allows_move, oldest_ranks,
+                                   is_outvoted, is_on_hold, awaits_other_run, is_outage, advice,
+                                   last_words, targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, is_stranded, offers,
                                    all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,

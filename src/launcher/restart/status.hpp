@@ -237,6 +237,10 @@ struct Outlook {
   std::vector<int> spares;   ///< The launchers that could step in.
   bool is_whole = false;     ///< All members are well, and have repeated node 0's `newcomers`.
   bool allows_move = false;  ///< Node 0 finds that the same members could start again.
+  // At any time.
+  /// The first ballot of which ranks may still run somewhere, as far as it knows.
+  std::uint32_t oldest_ranks = UINT32_MAX;
+  bool is_outvoted = false;  ///< Those that it does not hear have the votes for another attempt.
   // Between attempts.
   bool is_on_hold = false;        ///< This time does not count towards giving up.
   bool awaits_other_run = false;  ///< The same, for launchers that have joined no run.

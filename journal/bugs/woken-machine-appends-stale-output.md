@@ -1,0 +1,17 @@
+# A machine that woke after it was replaced flushed old lines
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Its rank got its error and exited, which flushed its buffer into the middle of the new attempt's file.
+
+**Cause.** A replaced attempt ended like any other, and the rank learnt of the failure before its launcher learnt of the new attempt.
+
+**Fix.** The launcher keeps a lease on the ranks' board. After a pause that has let it lapse, no rank gets its error until the launcher has heard the others afresh.
+If it has been replaced, or may have been, it kills all that the ranks have started.
+
+**What is left.** A rank that was paused just before a `write` of its own makes it as it wakes. No process can be sure to run before it, so only the file server could refuse that.
+A pause that the machine's monotonic clock does not show lets no lease lapse.
+
+**Cost.** After such a pause an error may come up to 6 s later. One comes 1 s later while the launcher alone is paused.
+
+**Test.** `restart.attempts.WokenRanks`.

@@ -1,0 +1,84 @@
+// Keeping the ranks of two attempts apart when the launchers cannot tell each other of their end.
+// One that is cut off kills its ranks soon after its job has failed, and the others wait as long.
+
+#include <algorithm>
+
+#include "launcher/restart/attempt_agreement.hpp"
+
+namespace landfall {
+namespace {
+
+/// Two launchers lose each other at most a heartbeat apart.
+constexpr Duration kHeartbeatSkew = std::chrono::seconds(1);
+
+bool has_ranks(const Status& status) {
+  return status.phase == LauncherPhase::running || status.phase == LauncherPhase::ending;
+}
+
+}  // namespace
+
+void AttemptAgreement::watch_fence() {
+  for (const Peer* each : roster_.present()) {
+    const Status& status = each->status;
+    if (status.history.ballot == 0 || status.run != self_.run) continue;
+    Sighting& sighting = sightings_[status.history.ballot];
+    if (status.phase == LauncherPhase::running)
+      sighting.ran_at = std::max(sighting.ran_at, each->heard_at);
+    sighting.saw_silence |= status.history.saw_silence;
+    sighting.lacked_guides |= self_.role == Role::stand_in;
+  }
+  self_.outlook.oldest_ranks = find_oldest_ranks();
+  const bool misses_some =
+      self_.role == Role::stand_in ||
+      std::ranges::any_of(roster_.all(), [](const auto& each) { return each.second.is_silent; });
+  self_.outlook.is_outvoted = misses_some && may_the_unheard_go_on();
+}
+
+bool AttemptAgreement::may_be_replaced() const {
+  const auto is_outvoted = [](const Status* each) { return each->outlook.is_outvoted; };
+  const std::vector<const Status*>& guides = roster_.guides();
+  return may_restart() &&
+         (guides.empty() ? is_outvoted(&self_) : std::ranges::all_of(guides, is_outvoted));
+}
+
+bool AttemptAgreement::has_heard_all_within(Duration time) const {
+  return self_.role != Role::stand_in && std::ranges::all_of(roster_.all(), [&](const auto& each) {
+           return each.second.has_exited() || awake_ - each.second.heard_at < time;
+         });
+}
+
+std::uint32_t AttemptAgreement::find_oldest_ranks() const {
+  for (const auto& entry : sightings_) {
+    const std::uint32_t ballot = entry.first;
+    const Sighting& sighting = entry.second;
+    // A fault shows on every node within 5/3 of the silence limit, and a silence after no less than
+    // that limit.
+    const Duration has_failed_at =
+        sighting.ran_at + rules_.silence / 3 * (sighting.saw_silence ? 2 : 5);
+    const auto may_have_ranks = [&](const auto& each) {
+      const Peer& peer = each.second;
+      const bool had_ranks = peer.status.run == self_.run && peer.status.history.ballot == ballot &&
+                             has_ranks(peer.status);
+      if (peer.is_present) return had_ranks;
+      // One that a twin has displaced has no status any more, but is not proved dead.
+      const auto holder = holders_.find(each.first.incarnation);
+      const bool is_displaced =
+          peer.status.incarnation == 0 && holder != holders_.end() && holder->second == ballot;
+      const Duration is_alone_at = peer.heard_at + rules_.silence + kCallingAgain + kHeartbeatSkew;
+      return (peer.has_exited() ? is_displaced : had_ranks) &&
+             awake_ < std::max(has_failed_at, is_alone_at) + kTimeToFence;
+    };
+    if ((sighting.lacked_guides && awake_ < has_failed_at + kTimeToFence) ||
+        std::ranges::any_of(roster_.all(), may_have_ranks))
+      return ballot;
+  }
+  return UINT32_MAX;
+}
+
+bool AttemptAgreement::are_old_ranks_gone() const {
+  return std::ranges::none_of(roster_.present(), [&](const Peer* each) {
+    return each->status.run == self_.run && each->status.outlook.oldest_ranks < plan_.ballot;
+  });
+}
+
+}  // namespace landfall
