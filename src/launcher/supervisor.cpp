@@ -91,6 +91,13 @@ bool Supervisor::is_suspended() const {
          }));
 }
 
+bool Supervisor::is_output_held_up() {
+  if (recent_output_.advance() == OutputReceipt::State::awaited) return true;
+  recent_output_ = {};
+  recent_output_.advance();
+  return false;
+}
+
 Time Supervisor::deadline() const {
   const Time own =
       std::min(advanced_at_ + kTick, leftovers_ ? leftovers_->deadline() : next_sweep_);

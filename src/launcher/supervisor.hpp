@@ -54,6 +54,8 @@ class Supervisor {
   bool is_over() const;
   /// Whether the launcher has been stopped, or the programs of all ranks here.
   bool is_suspended() const;
+  /// Whether `landfall run --hosts` has yet to write output from before the last call.
+  bool is_output_held_up();
   bool has_started_ranks() const { return started_; }
   Outcome& outcome() { return outcome_; }
   Bulletins& bulletins() { return gather_.bulletins(); }
@@ -111,6 +113,7 @@ class Supervisor {
   std::map<pid_t, Rank> running_;
   std::set<pid_t> killed_;
   std::optional<Leftovers> leftovers_;  ///< Once the ranks are gone.
+  OutputReceipt recent_output_;
   OutputReceipt last_output_;
   std::uint32_t retry_ = 0;
   int input_ = STDIN_FILENO;

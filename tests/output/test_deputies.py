@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 
 from harness import GATHER, main, status_of, wait_for
 from test_hosts import SAVER, HostsTest
@@ -55,6 +56,16 @@ class Receipts(HostsTest):
         wait_for(lambda: not self.processes("gather_rank"), "the ranks' end")
         os.kill(connection, signal.SIGKILL)
         self.fails(job, "the last output of node 1")
+
+    def test_that_a_suspended_command_holds_up_are_no_hang(self):
+        job = self.on_hosts("--hosts a,b --max-restarts 1 --step-timeout 4s", SAVER,
+                            "save_until=go")
+        job.await_text("saved")
+        job.process.send_signal(signal.SIGTSTP)
+        time.sleep(7)
+        job.process.send_signal(signal.SIGCONT)
+        (self.folder / "go").touch()
+        self.assertNotIn("restart", self.succeeds(job))
 
     def test_a_carrier_may_drop_what_is_under_way_when_the_deputy_exits(self):
         (self.folder / "like_srun.py").write_text("""import os, subprocess, time

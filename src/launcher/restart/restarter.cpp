@@ -361,7 +361,8 @@ class Restarter {
     if (attempt_->supervisor.outcome().is_a_rank_leaving()) agreement_.note_suspension();
     if (rules_.step_timeout != 0s && now >= attempt_->next_look) {
       attempt_->next_look = now + rules_.step_timeout / 4;
-      if (attempt_->supervisor.is_suspended()) agreement_.note_suspension();
+      if (attempt_->supervisor.is_suspended() || attempt_->supervisor.is_output_held_up())
+        agreement_.note_suspension();
     }
     checkpoints_.set_wants_to_move(bulletins.slow() && agreement_.may_move());
     if (checkpoints_.have_stopped_to_move())
