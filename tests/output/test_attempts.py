@@ -62,13 +62,15 @@ class Inputs(MachinesTest):
 
     def test_do_not_end_with_a_writer_that_is_shut_down(self):
         for machine in range(3):
-            self.boot(machine, "--max-restarts 1 --grace 0", "sh", "-c",
-                      f"trap '' TERM; cat; exec {SAVER} barrier", stdin=subprocess.PIPE)
+            self.boot(machine, "--max-restarts 1 --grace 0", "bash", "-c",
+                      "trap 'echo told' TERM; (trap '' TERM; exec cat) <&0 & "
+                      f"until wait; do :; done; exec {SAVER} barrier", stdin=subprocess.PIPE)
         first, second, spare = (self.launchers[machine] for machine in range(3))
         for job in first, spare:
             os.write(job.process.stdin.fileno(), b"early\n")
         first.await_text("early")
         first.process.terminate()
+        first.await_text("told")
         first.process.stdin.close()
         spare.await_text("early")
         spare.process.communicate(b"late\n")
