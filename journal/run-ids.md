@@ -48,3 +48,9 @@ The first design was "the lower count always fails". Reading it against the exis
 | Two runs with different commands were often kept apart. | Not under one id. The agreement still keeps a run whose end all have heard from the next, and three quarters of the simulator's schedules use one id for both. |
 
 The entries in `bugs/` that speak of notes, marks, trails and sessions describe 0.4.1. Their tests went with that code, and `restart.run_ids` has their loops with ids.
+
+## One id for two runs
+
+No rule can keep those apart. Once a launcher has been killed, the first launcher of the next run on its machine has the same id, token, address and vote record as a successor would, and may have the same command.
+To refuse it would end the recovery that P8 promises. To compare commands would help only where they differ, and a restore already refuses an unnamed job whose command does.
+`restart.KnownIssues.ARunThatReusesAnIdGetsTheCheckpointOfTheLast` shows it.

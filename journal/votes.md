@@ -117,4 +117,4 @@ With that judge, 110,000 schedules showed no violation.
 
 **The rule of K + 1 is not needless** under the operator's word. Take two nodes and a spare, with node 0 cut off. The other two go on and confirm
 checkpoints. Then the spare dies, and machine 1 reboots and vouches truly. Launcher 0 sees just what it would had the spare died first. To tell
-them apart the roll would have to drop a spare that is proved dead, and carry the number that is left. That is not built, and the manual lists the limit.
+them apart the roll would have to drop a spare that is proved dead, and carry the number that is left. That [would not be enough](bugs/pair-does-not-outlive-reboot.md), and the manual lists the limit.

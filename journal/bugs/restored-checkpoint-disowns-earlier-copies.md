@@ -15,3 +15,7 @@ To keep the old id in a restore was ruled out on paper: the next plan must know 
 
 **Test.** `restart.twins.EarlierHolders`, and the planted bug `copies_have_no_origin`. The simulator's judge of losses now goes by the pieces' contents, and not by their ids.
 It objected to two of 168,000 schedules before the fix. One of those stays (seed 152746), and cannot be helped: all members had stored a later checkpoint, so no survivor can know that it was never confirmed.
+
+**Why no rule mends that.** The barrier that confirms a checkpoint may end on the two lost nodes and on no other. The survivors then hold and know exactly the same, and the earlier checkpoint
+would break P8. A second barrier, after every launcher has heard of the confirmation, would only move that moment: launchers free the earlier checkpoint as they hear of it.
+It takes the loss of both holders of a piece, and gives an error. `restart.KnownIssues.ACheckpointThatAllSurvivorsStoredHidesTheOneBefore` shows it.

@@ -1,15 +1,14 @@
-# A spare that outlives all members keeps the job from its disk
-
-**Open.**
+# A spare that outlived all members kept the job from its disk
 
 **Found by** an independent tester (a model), in 9 of 9 runs.
 
-**How it shows.** Every member is killed and started again, while a spare lives. The job fails after `--startup-timeout` with "too few launchers remember the job", though `--checkpoint-dir` has a checkpoint.
-A new run goes on from that one, so nothing is lost.
+**How it showed.** Every member was killed and started again, while a spare lived. The job failed after `--startup-timeout` with "too few launchers remember the job", though `--checkpoint-dir` had a checkpoint.
 
-**Cause.** An inherited vote [counts only beside a launcher that was in its last attempt](../votes.md). Only those know for sure who votes next, and how many restarts were used.
+**Cause.** An inherited vote [counts only beside a launcher that was in its last attempt](../votes.md). Only those knew for sure who votes next, and how many restarts were used.
 
-**A possible fix.** If successors have the votes of all members of the last attempt, every majority includes one of them. The vote record would have to tell a member from a lender, and count the restarts.
-It is not built: the launchers' simulator has no disk, so nothing would check the new rule.
+**Fix.** A member's vote record also has its attempt, the restarts, the version of its roll and the name of its checkpoint. If successors have the records of all members, and some launcher has that roll,
+they know all that the members would bring to a restart from the disk. A record offers none of this once the ranks have left, or if no restart is left.
 
-**Test.** `restart.KnownIssues.ASpareThatOutlivesAllMembersKeepsTheJobFromItsDisk`.
+**What is left.** A reboot takes the record. The job then fails as before, and a new run goes on from the disk.
+
+**Tests.** `restart.returns.LoneSpares` and `restart.LoneSpares`. The seeded simulator has no disk, so it does not check this rule.

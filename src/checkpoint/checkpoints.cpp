@@ -34,14 +34,17 @@ Site find_own_site(const Holder& holder) {
   const std::string domain = settings_from_environment().failure_domain;
   // Such as "spine.leaf3.node17", or only the node's name.
   const std::string path = environment_value("SLURM_TOPOLOGY_ADDR").value_or("");
-  return {hash_text(boot), hash_text(host.data()), hash_text(domain),
-          hash_text(path.substr(0, path.rfind('.') + 1)), holder.numbers().launcher};
+  const LauncherNumbers numbers = holder.numbers();
+  return {hash_text(boot),   hash_text(host.data()),
+          hash_text(domain), hash_text(path.substr(0, path.rfind('.') + 1)),
+          numbers.launcher,  numbers.coordinates};
 }
 
 /// By node, as each one's first rank has it.
 std::vector<Site> find_sites(const Job& job, const Site& own, bool is_first) {
   std::vector<Site> sites(job.nodes());
-  for (const auto field : {&Site::boot, &Site::host, &Site::domain, &Site::leaf, &Site::launcher}) {
+  for (const auto field : {&Site::boot, &Site::host, &Site::domain, &Site::leaf, &Site::launcher,
+                           &Site::coordinates}) {
     std::vector<std::uint64_t> values(job.nodes());
     if (is_first) values[job.node()] = own.*field;
     take_maxima(job, values);

@@ -127,7 +127,7 @@ LauncherNumbers Holder::numbers() const {
   if (socket_ < 0) return {};
   const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
   const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
-  return {number(3), number(4), number(5), number(7)};
+  return {number(3), number(4), number(5), number(7), number(9)};
 }
 
 std::optional<InputMark> Holder::fed_input(std::uint64_t pipe) const {

@@ -32,6 +32,7 @@ struct LauncherNumbers {
   std::uint64_t attempt = 0;
   std::uint64_t launcher = 0;     ///< Its --node-rank.
   std::uint64_t folder_view = 0;  ///< The last that note_folder() has given it.
+  std::uint64_t coordinates = 0;  ///< As in Site.
 };
 
 /// A rank's line to the launcher that holds its checkpoints. If the job cannot restart there is

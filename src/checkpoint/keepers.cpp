@@ -26,6 +26,37 @@ void gather(std::vector<int>& ring, const std::vector<Site>& sites, Level level)
   std::ranges::stable_sort(ring, {}, [&](int node) { return turns[sites[node].*level]; });
 }
 
+/// Where one coordinator keeps the pieces of another, swaps keepers with a node for which that
+/// gives up nothing else.
+void part_coordinators(std::vector<int>& keeper_of, const std::vector<Site>& sites) {
+  const int nodes = static_cast<int>(sites.size());
+  const auto both_coordinate = [&](int node, int keeper) {
+    return sites[node].coordinates != 0 && sites[keeper].coordinates != 0;
+  };
+  const auto distance = [&](int node, int keeper) {
+    const auto [low, high] = std::minmax(sites[node].launcher, sites[keeper].launcher);
+    return std::min<std::uint64_t>(high - low, keeper_distance(nodes));
+  };
+  const auto may_keep = [&](int node, int keeper) {
+    const auto is_apart = [&](int other, Level level) {
+      return sites[node].*level != sites[other].*level;
+    };
+    for (const Level level : {&Site::domain, &Site::leaf, &Site::boot, &Site::host}) {
+      if (is_apart(keeper_of[node], level) && !is_apart(keeper, level)) return false;
+    }
+    // Distance only stands in for a domain or switch that is not known.
+    return keeper != node && !both_coordinate(node, keeper) &&
+           (is_apart(keeper, &Site::domain) || is_apart(keeper, &Site::leaf) ||
+            distance(node, keeper) >= distance(node, keeper_of[node]));
+  };
+  for (int node = 0; node < nodes; ++node) {
+    for (int other = 0; other < nodes && both_coordinate(node, keeper_of[node]); ++other) {
+      if (may_keep(node, keeper_of[other]) && may_keep(other, keeper_of[node]))
+        std::swap(keeper_of[node], keeper_of[other]);
+    }
+  }
+}
+
 /// By node, the one that keeps its pieces.
 std::vector<int> pair_nodes(std::vector<Site> sites) {
   const std::size_t nodes = sites.size();
@@ -58,6 +89,7 @@ std::vector<int> pair_nodes(std::vector<Site> sites) {
     if (at < stride && next == nodes) next = stride;
     keeper_of[ring[at]] = ring[at < stride ? next : (at + stride) % nodes];
   }
+  part_coordinators(keeper_of, sites);
   return keeper_of;
 }
 

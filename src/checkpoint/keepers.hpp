@@ -14,6 +14,7 @@ struct Site {
   std::uint64_t leaf = 0;    ///< Its switch, in Slurm's topology.
   /// Orders the nodes where their numbers do not: a spare is no neighbour of those that it joins.
   std::uint64_t launcher = 0;
+  std::uint64_t coordinates = 0;  ///< 1 if its launcher is a coordinator.
 };
 
 /// How many nodes away a node's second copies lie, if nothing is known of domains or switches.

@@ -188,6 +188,7 @@ set_property(TEST restart.machines.Crashes PROPERTY PROCESSORS 3)
 add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn OldHolders Lenders
                   EarlierHolders Finishers ReplacedPairs Rivals Hosts)
 add_restart_tests(shutdowns Holders Pairs Members Rolling Followers Links Heirs)
+add_restart_tests(returns FinishedJobs LoneSpares Reboots)
 add_restart_tests(room BusyHeirs SoleHeirs Survivors)
 set_tests_properties(restart.room.BusyHeirs restart.room.SoleHeirs restart.room.Survivors
                      PROPERTIES LABELS no-sanitizer)

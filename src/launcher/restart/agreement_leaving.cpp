@@ -166,7 +166,7 @@ void AttemptAgreement::wait_to_leave() {
   const bool is_hopeless = (is_overdue && !heir()) || time_since(handed_at_) >= rules_.patience;
   Will& will = self_.will;
   if (!will.is_settled && (job_ends || is_needless || is_hopeless)) {
-    will.heir = {};
+    if (heir()) note_answer(HeirAnswer::refuses);
     will.is_settled = has_news_ = true;
     if (!is_needless && may_run_again() && will.is_stranded) give_up_checkpoint();
   }
@@ -181,6 +181,21 @@ void AttemptAgreement::wait_to_leave() {
   if (!will.is_settled || (stays && !job_ends)) return;
   leaves_with_all_ = all_leave;
   end(LauncherPhase::left, "");
+}
+
+/// Of two nodes, the reboot of one may take a vote that the other needs. If nobody else knows of
+/// their attempt, the leaver's successor cannot use the vote without this launcher.
+Voters AttemptAgreement::list_proxies() const {
+  if (last_members_.size() != 2) return {};
+  const Status& other = roster_[last_members_[1 - self_.history.place].id()].status;
+  const auto is_a_third = [&](std::uint64_t heir) {
+    return heir != 0 && heir != self_.incarnation;
+  };
+  if (other.phase != LauncherPhase::left || !other.is_leaving || other.tag != self_.history.tag ||
+      is_a_third(other.will.heir.incarnation) ||
+      std::ranges::any_of(other.will.passed_over, is_a_third))
+    return {};
+  return {{other.launcher, other.vote.id}};
 }
 
 std::optional<LauncherId> AttemptAgreement::heir() const {

@@ -199,6 +199,8 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
   if (is_first && !unmet_spares().empty()) {
     prospect = {std::nullopt, name_all("spare launcher", unmet_spares()) + " did not join"};
   }
+  if (rules_.has_disk && !prospect.plan && !list_successors(idle, rules_.places).empty())
+    prospect = {std::nullopt, "its checkpoint in memory is lost", CheckpointId{}};
   // The missing pieces may be with those that wait for another plan.
   if (prospect.is_loss() && others_are_busy) prospect = {std::nullopt, kDisagreement};
   set_advice(others_are_busy ? "" : prospect.advice, prospect.is_outage);
@@ -214,11 +216,7 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
     lost_since_ = awake_;
   }
   was_cut_ |= prospect.is_loss() || prospect.is_outage;
-  // After a cut, holders are not all heard again at once.
-  if (rules_.has_disk && lost_since_ && awake_ - *lost_since_ >= rules_.silence) {
-    prospect = plan_from_disk(prospect, idle, rules_.places, rules_.spares, last_members_);
-    self_.outlook.advice = prospect.advice;
-  }
+  if (prospect.is_loss()) do_without_memory(prospect, idle);
   const bool is_surveyed = survey(prospect.plan, idle);
   self_.outlook.last_words = {};
   if (!prospect.plan) return wait_or_give_up(prospect, others_are_busy);
@@ -242,6 +240,23 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
     turns += kTurn;
   }
   if (is_surveyed && awake_ >= *plannable_since_ + settling + turns) propose(std::move(plan), idle);
+}
+
+/// The job may go on from its disk. Or its script may skip the Job, if that had finished.
+void AttemptAgreement::do_without_memory(Prospect& loss, const Launchers& idle) {
+  if (!rules_.has_disk && !choose_base(idle).sequel.is_passed) return;
+  const Duration waited = awake_ - *lost_since_;
+  // After a cut, holders are not all heard again at once.
+  if (rules_.has_disk && waited < rules_.silence) return;
+  const bool may_return =
+      waited < kSettling || std::ranges::any_of(roster_.all(), [](const auto& each) {
+        return !each.second.is_present && !each.second.has_exited();
+      });
+  Prospect without = plan_without_memory(loss, idle, rules_.places, rules_.spares, last_members_);
+  if (!rules_.has_disk && without.plan && waited < rules_.patience && may_return)
+    return hold_wait();
+  loss = std::move(without);
+  self_.outlook.advice = loss.advice;
 }
 
 /// Whether more launchers are likely to hear each other in a moment. No guarantee rests on this
@@ -450,6 +465,7 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
   if (plan.is_first || plan.follows != self_.history.ballot) member_since_ = plan.ballot;
   if (member_since_ == plan.ballot) best_pace_ = 0;
   paced_since_.reset();
+  self_.proxies.clear();
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};
   self_.history.paces = plan.paces;

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/hash.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 
 namespace landfall {
@@ -117,6 +118,28 @@ void AttemptAgreement::vote_in(std::uint64_t run) {
   self_.vote.started = std::max(self_.vote.started, self_.history.ballot);
 }
 
+void AttemptAgreement::note_stored(const Checkpoint& stored) {
+  if (stored.exists()) self_.vote.owner = hash_text(stored.owner.name);
+}
+
+void AttemptAgreement::inform_successor() {
+  Vote& vote = self_.vote;
+  const History& history = self_.history;
+  if (history.ballot == 0) return;
+  const bool may_be_finished =
+      progress_ == RankProgress::left || history.has_succeeded || history.ranks_have_left;
+  vote.ran = may_restart() && !may_be_finished ? history.ballot : 0;
+  vote.restarts = history.restarts;
+  vote.roll = self_.roll->version();
+}
+
+/// A follower may have to take the word of coordinators that are as new as itself.
+bool AttemptAgreement::knows_of_a_run() const {
+  return self_.heard_of_run != 0 || std::ranges::any_of(roster_.present(), [](const Peer* each) {
+           return each->status.heard_of_run != 0;
+         });
+}
+
 /// Only an outcome ends a run. Others may go on without a launcher that gives up, even unheard.
 void AttemptAgreement::remember_run(const Status& peer) {
   if (has_outcome(peer.phase)) {
@@ -148,6 +171,8 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
   const bool is_our_run = peer.run == self_.run ? self_.run != 0 || knew_it
                                                 : peer.tag != 0 && peer.tag == self_.history.tag;
   if (!is_our_run) return;
+  // Launchers that return to a run are spares, so one does not end the others.
+  if (self_.run == 0 && peer.ballot == 0 && knows_of_a_run()) return;
   // One that has been replaced speaks only of an attempt that is past.
   if (peer.ballot < self_.newest_ballot) return;
   if (self_.run != 0 && peer.interrupted && !self_.interrupted) {

@@ -86,6 +86,7 @@ void AttemptAgreement::receive(Status status) {
   if (is_final(self_.phase)) return;
   remember_run(news);
   note_fate(news);
+  self_.proxies.merge(list_proxies());
   pardon_leavers();
   if (news.run == self_.run) {
     if (news.run != 0) join_run(news.run, news.roll);
@@ -120,10 +121,14 @@ void AttemptAgreement::note_interrupt(const std::string& cause) {
   if (is_final(self_.phase)) return note_shutdown();
   const bool has_ranks =
       self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending;
-  const bool has_returned = self_.heard_of_run != 0 && self_.phase == LauncherPhase::idle;
+  const bool has_returned = knows_of_a_run() && self_.phase == LauncherPhase::idle;
   const bool is_spare = self_.history.ballot != 0 ? self_.history.ballot < self_.newest_ballot
                                                   : self_.launcher >= rules_.places || has_returned;
-  if (is_spare && !has_ranks) return end(LauncherPhase::left, "");
+  if (is_spare && !has_ranks) {
+    // An heir may have the only copy of a piece.
+    const bool hands_on = !self_.inherited_histories.empty() && !self_.is_leaving;
+    return hands_on ? note_shutdown() : end(LauncherPhase::left, "");
+  }
   self_.interrupted = has_news_ = true;
   if (!has_ranks) end(LauncherPhase::failed, cause);
 }
@@ -173,6 +178,7 @@ void AttemptAgreement::advance(Time now) {
     before = self_.phase;
     step();
   } while (self_.phase != before && self_.phase != LauncherPhase::idle);
+  inform_successor();
   if (quitter_ && !may_yet_follow_quitter()) quitter_.reset();
   watch_fence();
   self_.outlook.is_on_hold = held_at_ >= awake_ - kLongestHeartbeat;

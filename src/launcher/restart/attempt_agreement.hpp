@@ -108,6 +108,8 @@ class AttemptAgreement {
   /// As in Outlook.
   const std::vector<int>& spares() const;
   void note_input(const InputDigest& input);
+  /// As in History.
+  void note_stored(const Checkpoint& stored);
   /// On node 0: whether another attempt here would get the same standard input.
   void note_repeatable_input(bool is_repeatable) { is_input_repeatable_ = is_repeatable; }
   void note_failure(const std::string& cause);
@@ -202,7 +204,9 @@ class AttemptAgreement {
   void forget_predecessors(const Status& newcomer);
   void join_run(std::uint64_t run, const std::shared_ptr<const Roll>& roll);
   void vote_in(std::uint64_t run);
+  void inform_successor();
   void remember_run(const Status& peer);
+  bool knows_of_a_run() const;
   void note_fate(const Status& status);
   void pardon_leavers();
   void note_quitter(const Status& peer);
@@ -230,6 +234,7 @@ class AttemptAgreement {
   void recall_vote();
   void catch_up();
   void try_to_plan(const Launchers& idle, bool others_are_busy);
+  void do_without_memory(Prospect& loss, const Launchers& idle);
   bool may_yet_improve(const AttemptPlan& plan, const Launchers& idle) const;
   std::vector<int> unmet_spares() const;
   void wait_or_give_up(const Prospect& prospect, bool others_are_busy);
@@ -268,6 +273,7 @@ class AttemptAgreement {
   bool hears_that_all_leave() const;
   void give_up_checkpoint();
   void wait_to_leave();
+  Voters list_proxies() const;
 
   void list_spares();
   void judge_moves();

@@ -78,8 +78,10 @@ JobTraits traits_in(const std::string& surroundings) {
 
 }  // namespace
 
-void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& launch) {
+void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& launch,
+                                      bool coordinates) {
   launch_ = &launch;
+  coordinates_ = coordinates;
   run_ = plan.run;
   launcher_ = launch.seat ? plan.members[launch.seat->node].launcher : 0;
   ballot_ = plan.ballot;
@@ -269,11 +271,11 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
 void CheckpointService::answer_newest(int rank, const Fd& socket) {
   const StandardInput::State state = rank == 0 ? input_.state() : StandardInput::State{};
   const InputMark input = mark_of(state.digest);
-  send_packet(
-      socket.get(),
-      pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
-            std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
-            wants_to_move_ ? "1" : "0", std::to_string(folder_view_), std::to_string(state.pipe)}));
+  send_packet(socket.get(),
+              pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
+                    std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
+                    wants_to_move_ ? "1" : "0", std::to_string(folder_view_),
+                    std::to_string(state.pipe), coordinates_ ? "1" : "0"}));
   asked_to_move_ |= wants_to_move_;
 }
 

@@ -30,7 +30,7 @@ class CheckpointService {
       : ledger_(layout, places), input_(input) {}
 
   /// `launch` has this launcher's place in the plan, and lasts as long as the attempt.
-  void begin_attempt(const AttemptPlan& plan, const Launch& launch);
+  void begin_attempt(const AttemptPlan& plan, const Launch& launch, bool coordinates);
   /// The attempt has failed, and another may follow.
   void expect_restart() { folder_keeper_.keep(); }
   /// Once the attempt's processes are gone. Frees all of their memory but the checkpoints.
@@ -88,6 +88,7 @@ class CheckpointService {
   const Launch* launch_ = nullptr;
   std::uint64_t run_ = 0;
   int launcher_ = 0;
+  bool coordinates_ = false;
   std::uint32_t ballot_ = 0;
   int restarts_ = 0;
   bool has_been_asked_for_base_ = false;

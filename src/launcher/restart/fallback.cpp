@@ -4,16 +4,43 @@
 
 namespace landfall {
 
-Prospect plan_from_disk(const Prospect& loss, const std::vector<const Status*>& idle, int places,
-                        int spares, const std::vector<Member>& previous) {
+std::vector<const Status*> list_successors(const std::vector<const Status*>& idle, int places) {
+  const Status* veteran = std::ranges::max(
+      idle, {}, [](const Status* each) { return std::pair(each->run, each->roll->version()); });
+  std::uint32_t last = 0;
+  for (const Status* each : idle) {
+    if (each->vote.run == veteran->run)
+      last = std::max({last, each->vote.started, each->newest_ballot});
+  }
+  std::vector<const Status*> successors;
+  for (const Status* each : idle) {
+    if (each->known_ballot() >= last) return {};
+    const Vote& vote = each->vote;
+    if (vote.run == veteran->run && vote.ran == last && vote.roll <= veteran->roll->version())
+      successors.push_back(each);
+  }
+  if (std::ssize(successors) < places) successors.clear();
+  return successors;
+}
+
+Prospect plan_without_memory(const Prospect& loss, const std::vector<const Status*>& idle,
+                             int places, int spares, const std::vector<Member>& previous) {
   std::deque<Status> copies;
   std::vector<const Status*> without_memory;
   // The names stay, so that those jobs do not begin afresh if the disk has nothing.
   const auto forget = [](History& history) {
     history.stored = {.id = {}, .names = history.stored.names};
   };
+  const std::vector<const Status*> successors = list_successors(idle, places);
+  History theirs;
+  for (const Status* each : successors) {
+    theirs.ballot = each->vote.ran;
+    theirs.restarts = each->vote.restarts;
+    if (each->vote.owner != 0) theirs.stored.names.insert(each->vote.owner);
+  }
   for (const Status* each : idle) {
     forget(copies.emplace_back(*each).history);
+    if (std::ranges::count(successors, each) > 0) copies.back().history = theirs;
     std::ranges::for_each(copies.back().inherited_histories, forget);
     without_memory.push_back(&copies.back());
   }

@@ -46,8 +46,6 @@ std::vector<int> unmarked(int count, const std::function<void(std::vector<bool>&
 
 std::vector<int> lost_places(const Launchers& holders, const Checkpoint& base, int places) {
   if (!base.exists()) return {};
-  // A script skips a finished Job, so no restore renews its copies. One that asks gets an error.
-  if (base.sequel.is_passed) return {};
   return unmarked(places, [&](std::vector<bool>& held) {
     for (const Status* each : holders) {
       const Holding* holding = holding_of(*each, base);
@@ -127,6 +125,12 @@ Prospect obstacle(std::string text, std::optional<CheckpointId> lost = {}) {
   return {std::nullopt, std::move(text), lost};
 }
 
+bool is_in_touch(const Status& other, const Launchers& members) {
+  return std::ranges::all_of(members, [&](const Status* member) {
+    return member != &other && !misses(*member, other) && !misses(other, *member);
+  });
+}
+
 /// What the idle launchers know together of the votes.
 class Poll {
  public:
@@ -157,12 +161,14 @@ class Poll {
     Launchers lenders;
     bool has_enough = missing_votes(roll_, cast(members, lenders, false)).empty();
     for (const Status* each : idle) {
-      const auto is_in_touch = [&](const Status* member) {
-        return member != each && !misses(*member, *each) && !misses(*each, *member);
-      };
-      if (has_enough || !counts(*each) || !std::ranges::all_of(members, is_in_touch)) continue;
+      if (has_enough || !counts(*each) || !is_in_touch(*each, members)) continue;
       lenders.push_back(each);
       has_enough = missing_votes(roll_, cast(members, lenders, false)).empty();
+    }
+    for (const Status* each : idle) {
+      if (lacks_witness(members, lenders) && each->known_ballot() == known_ballot_ &&
+          !has_lost_an_attempt(*each) && is_in_touch(*each, members))
+        lenders.push_back(each);
     }
     return lenders;
   }
@@ -171,7 +177,10 @@ class Poll {
   std::optional<Prospect> objection(const Launchers& members, const Launchers& lenders,
                                     int spares) const {
     const std::vector<int> missing = missing_votes(roll_, cast(members, lenders, false));
-    if (run_ != 0 && missing.empty()) return std::nullopt;
+    if (run_ != 0 && missing.empty()) {
+      if (!lacks_witness(members, lenders)) return std::nullopt;
+      return obstacle("no launcher of the last attempt reached those that could run the next");
+    }
     // Without votes only a count can show that one was in the last attempt, which left out
     // `spares` launchers.
     if (run_ == 0 || std::ranges::count_if(members, &Status::caught_up) <= spares) {
@@ -210,6 +219,22 @@ class Poll {
     return heir.vote.run == run_ && heir.vote.started > known_ballot_;
   }
 
+  /// Of two members, one may cast the vote of the other, as in Status::proxies. So whoever has
+  /// inherited that vote needs its consent, and not only its news.
+  bool lacks_witness(const Launchers& members, const Launchers& lenders) const {
+    if (members.size() != 2) return false;
+    std::uint32_t started = 0;
+    std::uint32_t known = 0;
+    for (const Launchers* group : {&members, &lenders}) {
+      for (const Status* each : *group) {
+        if (counts(*each) && each->vote.run == run_ && each->vote.id != each->incarnation)
+          started = std::max(started, each->vote.started);
+        known = std::max(known, each->known_ballot());
+      }
+    }
+    return started > known;
+  }
+
   CastVotes cast(const Launchers& members, const Launchers& lenders, bool trusts_operator) const {
     CastVotes votes;
     for (const Status* each : lenders) votes.emplace(each->launcher, each->vote_in(run_));
@@ -219,6 +244,10 @@ class Poll {
       } else if (counts(*each)) {
         votes.emplace(each->launcher, each->vote_in(run_));
       }
+      // Any plan that it has agreed to since may have told others of its attempt.
+      if (each->tag == each->history.tag && each->history.ballot == known_ballot_ &&
+          !misses_an_attempt_)
+        votes.insert(each->proxies.begin(), each->proxies.end());
     }
     return votes;
   }

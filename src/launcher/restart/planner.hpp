@@ -32,9 +32,13 @@ Checkpoint choose_base(const std::vector<const Status*>& idle);
 Prospect plan_attempt(const std::vector<const Status*>& idle, int places, int spares,
                       const std::vector<Member>& previous);
 
-/// For a job with a --checkpoint-dir, once `loss` has stood for long enough. The plan has no base,
-/// so its ranks restore what is on disk.
-Prospect plan_from_disk(const Prospect& loss, const std::vector<const Status*>& idle, int places,
-                        int spares, const std::vector<Member>& previous);
+/// Those with the votes of the last attempt's members, if all of these are dead, none has an heir
+/// here, and their roll is known. Otherwise none.
+std::vector<const Status*> list_successors(const std::vector<const Status*>& idle, int places);
+
+/// Once `loss` has stood for long enough. The plan has no base, so a Job that has had a checkpoint
+/// gets what is on disk, or an error.
+Prospect plan_without_memory(const Prospect& loss, const std::vector<const Status*>& idle,
+                             int places, int spares, const std::vector<Member>& previous);
 
 }  // namespace landfall

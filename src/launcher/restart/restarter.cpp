@@ -326,7 +326,9 @@ class Restarter {
     if (plan.is_retry) attempt_->supervisor.set_retry(plan.ballot);
     if (!plan.is_first && place == 0)
       attempt_->line_is_written = log_in_background(describe_restart(plan, rules_));
-    checkpoints_.begin_attempt(plan, attempt_->launch);
+    checkpoints_.begin_attempt(
+        plan, attempt_->launch,
+        place == 0 || rules_.succession().is_standing(agreement_.status().launcher));
     if (place == 0) {
       attempt_->supervisor.set_input(input_.begin_attempt(agreement_.status().input));
       attempt_->holds_start = true;
@@ -377,6 +379,7 @@ class Restarter {
     Supervisor& supervisor = attempt_->supervisor;
     const Outcome& outcome = supervisor.outcome();
     if (!attempt_->is_reaped) supervisor.advance(now);
+    agreement_.note_stored(checkpoints_.ledger().stored());
     follow_pace(now);
     if (agreement_.status().history.place == 0) serve_node_0();
     const bool may_cancel =

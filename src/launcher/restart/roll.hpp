@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -22,6 +23,11 @@ struct Vote {
   // The highest ballots that any of its holders has accepted, and has started or lent it to.
   std::uint32_t accepted = 0;
   std::uint32_t started = 0;
+  // The last attempt that a holder was a member of, or 0 if no restart may follow it.
+  std::uint32_t ran = 0;
+  int restarts = 0;
+  std::array<std::uint32_t, 2> roll{};  ///< The newest version that it knew.
+  std::uint64_t owner = 0;              ///< A hash of the name of its last checkpoint, if any.
 
   bool operator==(const Vote&) const = default;
 };
@@ -46,7 +52,7 @@ struct Roll {
   /// A plan must satisfy each. There are several while the voters change, and the last is the aim.
   std::vector<Electorate> electorates;
 
-  auto version() const { return std::pair(ballot, change); }
+  auto version() const { return std::array{ballot, change}; }
 };
 
 /// It needs all members of the first plan, since some of them may have gone on to a rival one.

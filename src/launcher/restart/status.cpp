@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_passed, is_sh
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, copy_of)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, origin, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started, ran, restarts, roll, owner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
@@ -38,8 +38,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, is_stran
                                    all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_stalled, is_in_doubt, has_lost_name, vote, vouches, will,
-                                   history, inherited_histories, input, holdings, heard,
+                                   is_stalled, is_in_doubt, has_lost_name, vote, proxies, vouches,
+                                   will, history, inherited_histories, input, holdings, heard,
                                    unreachable, doubtful, data_addresses, data_port, cause,
                                    newcomers, surveys, outlook)
 

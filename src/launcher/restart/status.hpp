@@ -284,6 +284,7 @@ struct Status {
   bool is_in_doubt = false;    ///< It has left a job that may have succeeded.
   bool has_lost_name = false;  ///< It is launcher 0, and the rendezvous name points elsewhere now.
   Vote vote;
+  Voters proxies;  ///< The vote of the other of two members, if that has left in good order.
   std::shared_ptr<const Roll> roll = std::make_shared<Roll>();  ///< The newest it has heard of.
   bool vouches = false;  ///< The operator has said that every replaced launcher is dead.
   Will will;
@@ -320,6 +321,13 @@ struct Status {
            phase <= LauncherPhase::accepted && (ballot == 0 || vote.run == some_run);
   }
   bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
+
+  /// Of the last attempt that it was in, or has inherited.
+  std::uint32_t known_ballot() const {
+    std::uint32_t known = history.ballot;
+    for (const History& each : inherited_histories) known = std::max(known, each.ballot);
+    return known;
+  }
 
   /// The id of its vote in that run, even if it has yet to join it.
   std::uint64_t vote_in(std::uint64_t some_run) const {

@@ -142,8 +142,7 @@ TEST(Shutdowns, OfAllLaunchersInTurnKeepTheCheckpoint) {
     Job job(5, false, places, 0);
     const Checkpoint saved{{1, 1}, 40};
     const auto start_again = [&](int rank) {
-      const Credentials own{rank, job.launchers.size() + 1, job.launchers[rank].status().vote};
-      job.launchers.emplace_back(job.rules, own, RunId{"run"}, job.now);
+      job.boot_successor(rank);
       job.run_for(1s);
     };
     for (int rank = 0; rank < places; ++rank)
@@ -228,18 +227,185 @@ TEST(Loops, ThatCatchUpAreAwaitedBeyondTheTimeout) {
   EXPECT_TRUE(job.launchers[0].status().has_given_up()) << "the loop has stopped";
 }
 
-/// The disk has a checkpoint, but no launcher that is left was in the last attempt.
-TEST(KnownIssues, ASpareThatOutlivesAllMembersKeepsTheJobFromItsDisk) {
+const Checkpoint kSaved{{1, 1}, 40};
+
+/// Each member is left with its own piece, and with that of the node before it.
+void fail_with_checkpoint(Job& job, int launcher, const Checkpoint& saved = kSaved) {
+  const int ward = (launcher + job.rules.places - 1) % job.rules.places;
+  job.fail(launcher, {.stored = saved, .holdings = {{saved.id, launcher, {launcher, ward}}}});
+}
+
+/// Only followers are left of the old launchers, so a new follower meets none of them.
+TEST(Interrupts, OfAReturnedFollowerEndNoOther) {
+  Job job(5, false, 8, 0);
+  for (int rank = 0; rank < 8; ++rank) rank < 6 ? job.kill(rank) : job.fail(rank);
+  job.is_lost = [&](const Status& news, int to) {
+    const Succession succession = job.rules.succession();
+    return !succession.is_standing(news.launcher) &&
+           !succession.is_standing(job.launchers[to].status().launcher);
+  };
+  for (int rank = 0; rank < 6; ++rank) job.boot(rank);
+  job.run_for(5s);
+  job.launchers[9].note_interrupt("interrupted by SIGINT");
+  job.run_for(1s);
+  EXPECT_EQ(job.phase(9), LauncherPhase::left);
+  for (const int each : {6, 7, 8, 10, 11, 12, 13})
+    EXPECT_EQ(job.phase(each), LauncherPhase::idle) << each;
+}
+
+TEST(Interrupts, OfAnHeirLetItHandOnItsPieces) {
   Job job(5);
-  job.rules.has_disk = true;
-  job.is_lost = [](const Status& news, int to) { return news.incarnation <= 3 || to < 3; };
-  for (int rank = 0; rank < 3; ++rank) {
-    job.launchers[3].note_dead(job.launchers[rank].status().id());
-    const Credentials own{rank, job.launchers.size() + 1, job.launchers[rank].status().vote};
-    job.launchers.emplace_back(job.rules, own, RunId{"run"}, job.now);
+  job.launchers[1].note_shutdown();
+  job.kill(2);
+  for (const int rank : {0, 1}) fail_with_checkpoint(job, rank);
+  shut_down(job, 1);
+  ASSERT_FALSE(job.launchers[3].status().holdings.empty());
+  job.launchers[3].note_interrupt("interrupted by SIGINT");
+  job.run_for(500ms);
+  EXPECT_EQ(job.launchers[3].heir(), job.launchers[0].status().id());
+}
+
+TEST(FinishedJobs, HaveTheirPiecesAwaitedButNotForEver) {
+  Job job(5, false, 8, 2);
+  const Checkpoint passed{.id = {1, 1}, .names = {7}, .sequel = {.is_passed = true}};
+  job.is_lost = [](const Status& news, int) { return news.launcher == 1 || news.launcher == 2; };
+  for (const int rank : {0, 3, 4, 5, 6, 7}) fail_with_checkpoint(job, rank, passed);
+  job.run_for(job.rules.patience - 1s);
+  EXPECT_EQ(job.phase(0), LauncherPhase::idle);
+  for (int second = 0; second < 15; ++second) {
+    for (AttemptAgreement& each : job.launchers) each.note_data_network({.is_conclusive = true});
+    job.run_for(1s);
   }
+  EXPECT_TRUE(job.launchers[0].has_settled_votes()) << job.launchers[0].status().cause;
+  EXPECT_EQ(job.launchers[0].plan().base.names, passed.names);
+}
+
+/// Kills the members, and starts them again on their machines.
+void replace_members(Job& job) {
+  job.rules.has_disk = true;
+  for (int rank = 0; rank < job.rules.places; ++rank) {
+    job.kill(rank);
+    job.boot_successor(rank);
+  }
+  job.run_for(20s);
+}
+
+TEST(LoneSpares, LetTheMembersSuccessorsGoBackToTheDisk) {
+  Job job(5);
+  replace_members(job);
+  EXPECT_EQ(job.phase(4), LauncherPhase::running);
+  EXPECT_EQ(job.launchers[4].plan().restarts, 1);
+}
+
+TEST(LoneSpares, GiveThemNoRestartBeyondTheLast) {
+  Job job(1);
+  for (int rank = 0; rank < 3; ++rank) job.fail(rank);
+  job.run_for(10s);
+  replace_members(job);
+  EXPECT_EQ(job.phase(4), LauncherPhase::idle);
+}
+
+TEST(LoneSpares, LetNoJobRunAgainWhoseRanksHadLeft) {
+  Job job(5);
+  job.launchers[1].note_progress(RankProgress::left);
+  job.run_for(10ms);
+  replace_members(job);
+  EXPECT_EQ(job.phase(4), LauncherPhase::idle);
+}
+
+/// Launcher 1 of two has left in good order. A spare has died before.
+Job pair_after_a_shutdown(int spares) {
+  Job job(5, false, 2, spares);
+  if (spares > 0) job.kill(2);
+  job.launchers[1].note_shutdown();
+  for (const int rank : {0, 1}) fail_with_checkpoint(job, rank);
+  shut_down(job, 1);
+  return job;
+}
+
+TEST(Pairs, OutliveARebootInGoodOrder) {
+  for (const int spares : {0, 1}) {
+    Job job = pair_after_a_shutdown(spares);
+    job.boot(1);
+    job.run_for(10s);
+    EXPECT_TRUE(job.launchers[0].has_settled_votes()) << spares;
+    EXPECT_EQ(job.launchers[0].plan().base.step, kSaved.step) << spares;
+  }
+}
+
+/// Launcher 0 is heard by a twin and by the heir of the vote, but hears only a third newcomer.
+TEST(Pairs, CastALeaversVoteOnlyOnce) {
+  Job job(5, false, 2, 0);
+  job.launchers[1].note_shutdown();
+  for (const int rank : {0, 1}) job.fail(rank);
+  job.run_for(500ms);
+  job.launchers[1].note_answer(HeirAnswer::has_all);
+  job.run_for(2s);
+  job.launchers[0].note_data_network({.unreachable = {3, 4}});
+  job.is_lost = [](const Status& news, int to) {
+    return (news.incarnation == 3 || news.incarnation == 4) && news.ballot > 0 && to % 4 == 0;
+  };
+  job.boot_successor(1);
+  job.boot(0);
+  job.run_for(15s);
+  job.boot(1);
+  job.run_for(15s);
+  EXPECT_EQ(std::ranges::count_if(job.launchers, &AttemptAgreement::has_settled_votes), 2);
+}
+
+/// Launcher 0 sees the same if launcher 1 is cut off, and runs with a twin.
+TEST(KnownIssues, APairDoesNotOutliveACrashOfMachine1Unaided) {
+  Job job(5, false, 2, 0);
+  job.kill(1);
+  fail_with_checkpoint(job, 0);
+  job.boot(1);
   job.run_for(job.rules.patience + 10s);
-  EXPECT_TRUE(job.launchers.back().status().cause.starts_with("too few launchers remember"));
+  EXPECT_NE(job.launchers[0].status().cause.find("--predecessor-is-dead"), std::string::npos);
+}
+
+/// Launcher 0 sees the same if launcher 1 went on with the spare's successor before both died.
+TEST(KnownIssues, APairWithADeadSpareDoesNotOutliveACrash) {
+  Job job(5, false, 2, 1);
+  for (const int rank : {2, 1}) job.kill(rank);
+  fail_with_checkpoint(job, 0);
+  job.boot(1, true);
+  job.run_for(job.rules.patience + 10s);
+  EXPECT_NE(job.launchers[0].status().cause.find("too few launchers remember"), std::string::npos);
+}
+
+/// Both holders of a piece are lost. Their ranks may have seen the later checkpoint confirmed.
+TEST(KnownIssues, ACheckpointThatAllSurvivorsStoredHidesTheOneBefore) {
+  const Checkpoint later{{2, 2}, 41};
+  Status replaced;
+  replaced.launcher = 1;
+  replaced.history = {.ballot = 1, .stored = kSaved};
+  replaced.holdings = {{kSaved.id, 1, {0, 1}}};
+  Status survivor;
+  survivor.history = {.ballot = 2, .stored = later};
+  survivor.holdings = {{kSaved.id, 0, {0, 2}}, {later.id, 0, {0, 2}}};
+  EXPECT_EQ(plan_attempt({&survivor, &replaced}, 3, 1, {}).lost, later.id);
+}
+
+/// They know just what the launchers of a new job would.
+TEST(KnownIssues, LaunchersThatAreAllNewBeginAfresh) {
+  Job job(5, false, 2, 0);
+  for (const int rank : {0, 1}) {
+    job.launchers[rank].note_stored(kSaved);
+    job.kill(rank);
+    job.boot(rank);
+  }
+  job.run_for(10s);
+  EXPECT_TRUE(job.launchers.back().plan().is_first);
+}
+
+/// The next run's launcher shows all that a successor would.
+TEST(KnownIssues, ARunThatReusesAnIdGetsTheCheckpointOfTheLast) {
+  Job job(5, false, 2, 0);
+  job.kill(1);
+  fail_with_checkpoint(job, 0);
+  job.boot_successor(1);
+  job.run_for(10s);
+  EXPECT_EQ(job.launchers.back().plan().base.step, kSaved.step);
 }
 
 }  // namespace

@@ -40,6 +40,40 @@ TEST(Coordinators, NeverHoldBothCopiesOfAPiece) {
   }
 }
 
+/// With racks of that size, or none. The spare has taken the place `replaced`, unless that is -1.
+bool do_coordinators_share_a_piece(int places, int rack, int replaced) {
+  const AttemptRules rules{.places = places, .spares = replaced < 0 ? 0 : 1};
+  std::vector<int> nodes(places);
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::vector<Site> sites(places);
+  for (const int node : nodes) {
+    const int launcher = node == replaced ? places : node;
+    sites[node].boot = sites[node].launcher = launcher;
+    sites[node].domain = rack == 0 ? 0 : 1 + launcher / rack;
+    sites[node].coordinates = node == 0 || rules.succession().is_standing(launcher) ? 1 : 0;
+  }
+  const std::vector<int> keepers = choose_keepers(nodes, sites);
+  EXPECT_TRUE(std::ranges::is_permutation(keepers, nodes));
+  return std::ranges::any_of(nodes, [&](int node) {
+    const Site& own = sites[node];
+    const Site& other = sites[keepers[node]];
+    const int distance = std::abs(static_cast<int>(own.launcher - other.launcher));
+    EXPECT_TRUE(rack == 0 ? distance >= keeper_distance(places) : own.domain != other.domain);
+    return own.coordinates + other.coordinates == 2;
+  });
+}
+
+TEST(Coordinators, ShareNoPieceWithDomainsOrSparesEither) {
+  for (int places = 7; places <= 40; ++places) {
+    for (int rack = 0; rack <= places / 2; ++rack) {
+      for (int replaced = -1; replaced < places; ++replaced) {
+        EXPECT_FALSE(do_coordinators_share_a_piece(places, rack, replaced))
+            << places << " nodes in racks of " << rack << ", without " << replaced;
+      }
+    }
+  }
+}
+
 TEST(Coordinators, MayBeSucceededByAnyLauncher) {
   for (int launchers = 3; launchers <= 100; ++launchers) {
     const Succession succession(launchers, 3);

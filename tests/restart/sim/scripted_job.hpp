@@ -23,10 +23,24 @@ struct Job {
                            now);
   }
 
+  /// On the machine of that one, whose vote it inherits.
+  void boot_successor(int index) {
+    const Status& old = launchers[index].status();
+    launchers.emplace_back(rules, Credentials{old.launcher, launchers.size() + 1, old.vote}, run_id,
+                           now);
+  }
+
+  void kill(int index) {
+    dead.insert(index);
+    for (int other = 0; other < std::ssize(launchers); ++other) {
+      if (other != index) launchers[other].note_dead(launchers[index].status().id());
+    }
+  }
+
   void run_for(Duration time) {
     for (const Time end = now + time; now < end; now += 10ms) {
       for (int from = 0; from < std::ssize(launchers); ++from) {
-        if (from == paused) continue;
+        if (from == paused || dead.contains(from)) continue;
         launchers[from].advance(now);
         if (const Status* news = launchers[from].take_announcement()) send(from, *news);
       }
@@ -53,6 +67,7 @@ struct Job {
   std::function<bool(const Status&, int)> is_lost = [](const Status&, int) { return false; };
   Time now;
   std::set<int> parted;
+  std::set<int> dead;
   int paused = -1;
 };
 
