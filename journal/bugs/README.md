@@ -12,8 +12,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [allocate-holds-back-error](allocate-holds-back-error.md) | A large `allocate` held back the error of a fault |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
+| [checkpoint-overlooks-failed-pipe](checkpoint-overlooks-failed-pipe.md) | A checkpoint was confirmed over a failed write to a pipe |
 | [checkpoint-passes-bad-cout](checkpoint-passes-bad-cout.md) | A checkpoint is confirmed over output that an unsynchronized `std::cout` has lost |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
+| [coordinators-hold-both-copies](coordinators-hold-both-copies.md) | Two coordinators could hold both copies of a piece |
 | [create-from-group-fails-under-landfall-run](create-from-group-fails-under-landfall-run.md) | Open MPI 5's `MPI_Comm_create_from_group` fails under `landfall run` |
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can take 7 s |
@@ -34,6 +36,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
 | [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see is saved and sent as an address |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
+| [idle-caller-crashes-renewed-engine](idle-caller-crashes-renewed-engine.md) | A silent caller can crash an engine that renews its links |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
@@ -57,22 +60,27 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
 | [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
+| [new-launchers-begin-afresh](new-launchers-begin-afresh.md) | Launchers that are all killed and started again begin afresh in silence |
 | [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
 | [own-handler-hangs-in-mpi-call](own-handler-hangs-in-mpi-call.md) | Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut |
+| [pair-does-not-outlive-reboot](pair-does-not-outlive-reboot.md) | A job of two nodes did not outlive the reboot of one |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waits 30 s for a rank that has exited |
+| [replaced-rank-overwrites-new-output](replaced-rank-overwrites-new-output.md) | A rank that was cut off wrote over its successor's output |
+| [restart-glues-two-lines-of-output](restart-glues-two-lines-of-output.md) | A restart glued two lines of output together |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
 | [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lose their output |
 | [short-cuts-end-fabric-job](short-cuts-end-fabric-job.md) | Short cuts, or one broken connection, end a job on the fabric |
 | [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
-| [spare-keeps-job-from-disk](spare-keeps-job-from-disk.md) | A spare that outlives all members keeps the job from its disk |
+| [spare-keeps-job-from-disk](spare-keeps-job-from-disk.md) | A spare that outlived all members kept the job from its disk |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [static-atomic-is-lost](static-atomic-is-lost.md) | A PE's own C atomic on a static variable can be lost beside a peer's |
 | [static-word-may-be-stored-twice](static-word-may-be-stored-twice.md) | A put to a static variable may store a word in parts, or twice |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
+| [two-cards-with-one-address-lose-failover](two-cards-with-one-address-lose-failover.md) | Two cards with one address do not take over for each other |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
@@ -80,6 +88,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [upgrade-disowns-checkpoint-of-piped-input](upgrade-disowns-checkpoint-of-piped-input.md) | After an upgrade, a job with piped input was told that its checkpoint is another's |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
+| [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [woken-node-passes-step-that-failed](woken-node-passes-step-that-failed.md) | A machine that woke from a pause passed a barrier that had failed on all others |
 
 ## Fixed
@@ -87,6 +96,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | Entry | Bug |
 |---|---|
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |
+| [advised-interrupt-ends-other-launchers](advised-interrupt-ends-other-launchers.md) | The interrupt that the launchers advised ended other launchers |
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
 | [allreduce-of-float16-overruns-buffer](allreduce-of-float16-overruns-buffer.md) | An allreduce of 16-bit floats gave wrong sums, and wrote beyond its array |
 | [asan-hides-mpis-threads](asan-hides-mpis-threads.md) | Under AddressSanitizer, MPI's threads hid deadlocks and stalled a serialized wait |
@@ -143,6 +153,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [crash-before-mpi-finalize-forfeits-checkpoint](crash-before-mpi-finalize-forfeits-checkpoint.md) | A crash between `leave` and `MPI_Finalize` ended the run |
 | [crowd-of-plans-skips-verdict-and-splits-survivors](crowd-of-plans-skips-verdict-and-splits-survivors.md) | Among over 1,024 active steps, a call failed without reading the verdict |
 | [ctrl-c-misses-wrapped-ranks](ctrl-c-misses-wrapped-ranks.md) | Ctrl-C did not reach a rank in another process group |
+| [ctrl-z-under-hosts-burns-restarts](ctrl-z-under-hosts-burns-restarts.md) | Ctrl-Z under `--hosts` used up the restarts of a job with `--step-timeout` |
 | [cut-in-leave-forfeits-checkpoint](cut-in-leave-forfeits-checkpoint.md) | A cut in `leave` cost the only job its checkpoint |
 | [cut-makes-early-launcher-suspect](cut-makes-early-launcher-suspect.md) | After a cut had ended a run, the early launcher was taken for a rebooted one |
 | [cut-off-launcher-unfinishes-successful-run](cut-off-launcher-unfinishes-successful-run.md) | A launcher that was cut off took back the mark of a successful run |
@@ -347,6 +358,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [mixed-waitall-overlooks-later-failed-request](mixed-waitall-overlooks-later-failed-request.md) | A mixed `MPI_Waitall` overlooked a failed request behind a pending one |
 | [model-with-output-server-cannot-checkpoint](model-with-output-server-cannot-checkpoint.md) | A model with an output server could not checkpoint |
 | [move-ends-sound-script-of-two-jobs](move-ends-sound-script-of-two-jobs.md) | A move from a slow machine ended a sound script of two jobs |
+| [move-erases-timeline](move-erases-timeline.md) | A move, or a later shift, wrote over the timeline |
 | [move-loses-piped-output](move-loses-piped-output.md) | A move lost the output that a rank's filter held |
 | [moved-launchers-begin-afresh-beside-live-spare](moved-launchers-begin-afresh-beside-live-spare.md) | Launchers that returned at new addresses began afresh beside a live spare |
 | [mpi-init-in-library-constructor-finds-no-backend](mpi-init-in-library-constructor-finds-no-backend.md) | `MPI_Init` in a library's constructor found no backend |
@@ -444,6 +456,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [reset-input-socket-passes-for-its-end](reset-input-socket-passes-for-its-end.md) | An error on the standard input reached rank 0 as its end |
 | [reset-while-waiting-for-late-node-fails-job](reset-while-waiting-for-late-node-fails-job.md) | A TCP reset while launchers wait for a late node fails the job |
 | [restart-begins-afresh-on-empty-disk](restart-begins-afresh-on-empty-disk.md) | A restart began afresh behind a confirmed checkpoint |
+| [restart-does-not-await-finished-jobs-pieces](restart-does-not-await-finished-jobs-pieces.md) | A restart did not wait for the pieces of a job that had finished |
 | [restart-ignores-memory-after-restore-from-disk](restart-ignores-memory-after-restore-from-disk.md) | A restart ignored memory after a restore from disk |
 | [restart-kills-filter-with-checkpointed-output](restart-kills-filter-with-checkpointed-output.md) | A restart killed the filter that held a rank's output |
 | [restart-needs-seven-times-the-state](restart-needs-seven-times-the-state.md) | After a restart a node needed up to seven times its state |
@@ -541,6 +554,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [short-ssh-cut-loses-result-with-status-0](short-ssh-cut-loses-result-with-status-0.md) | A cut of ssh for 2 s lost the job's result, with status 0 |
 | [short-write-spoils-whole-timeline](short-write-spoils-whole-timeline.md) | Half an event made `summary` refuse the whole timeline |
 | [shutdown-before-last-restart-begins-ends-job](shutdown-before-last-restart-begins-ends-job.md) | A shutdown before the last restart had begun ended the job |
+| [shutdown-ends-input-for-the-spare](shutdown-ends-input-for-the-spare.md) | A shutdown ended the input for the spare too |
 | [shutdown-on-shared-link-loses-checkpoint](shutdown-on-shared-link-loses-checkpoint.md) | Launchers that handed on their pieces over a slow link were taken for lost |
 | [signal-in-checkpoint-drops-output](signal-in-checkpoint-drops-output.md) | A signal during a checkpoint's flush dropped the buffer |
 | [sigterm-in-next-job-unfinishes-the-last](sigterm-in-next-job-unfinishes-the-last.md) | A signal between a program's two jobs stranded its run |
@@ -582,6 +596,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [static-libgfortran-breaks-plugin](static-libgfortran-breaks-plugin.md) | A program with a static libgfortran crashed in a Fortran plugin's I/O, or lost its output |
 | [static-libgfortran-loses-output](static-libgfortran-loses-output.md) | With a static libgfortran, a checkpoint left Fortran output unflushed |
 | [static-libgfortran-with-closed-unit-fails-checkpoint](static-libgfortran-with-closed-unit-fails-checkpoint.md) | With a static libgfortran, a closed unit 0 or 6 made every checkpoint fail |
+| [step-timeout-kills-suspended-ranks](step-timeout-kills-suspended-ranks.md) | `--step-timeout` killed ranks that were suspended |
 | [stopped-helper-ends-job-after-lost-rendezvous](stopped-helper-ends-job-after-lost-rendezvous.md) | After a lost rendezvous, a rank's stopped helper ended the job |
 | [stopped-rank-holds-launcher](stopped-rank-holds-launcher.md) | A launcher waited for ever if its only rank was stopped and its machine cut off |
 | [stopped-spare-exits-129](stopped-spare-exits-129.md) | A paused spare left with SIGHUP, though nobody had sent that |
