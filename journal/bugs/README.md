@@ -66,6 +66,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [pair-does-not-outlive-reboot](pair-does-not-outlive-reboot.md) | A job of two nodes did not outlive the reboot of one |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waits 30 s for a rank that has exited |
+| [reallocate-holds-back-error](reallocate-holds-back-error.md) | A large `reallocate_bytes` holds back an error |
 | [replaced-rank-overwrites-new-output](replaced-rank-overwrites-new-output.md) | A rank that was cut off wrote over its successor's output |
 | [restart-glues-two-lines-of-output](restart-glues-two-lines-of-output.md) | A restart glued two lines of output together |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
