@@ -13,11 +13,11 @@ namespace landfall {
 
 enum class Code : int {
   // The job goes on. The call changed nothing, but a mismatch leaves its receive blocks undefined.
-  invalid_argument = 1,  ///< Misuse on this rank. The other ranks did not see the call.
+  invalid_argument = 1,  ///< Misuse that no other rank saw, or on all a bad folder.
   mismatch = 2,          ///< Ranks disagree on a collective's arguments. All members get this.
   out_of_memory = 3,     ///< The heap or the machine's memory is too small.
   // The job is over, and every later call fails at once.
-  startup = 4,       ///< The job could not be formed.
+  startup = 4,       ///< The job could not be formed, or its checkpoint is lost.
   rank_died = 5,     ///< A rank was killed, or exited without leaving.
   rank_silent = 6,   ///< A rank was paused beyond the silence limit.
   rank_aborted = 7,  ///< A rank called abort(), or an exception unwound its Job.

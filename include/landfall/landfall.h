@@ -23,7 +23,7 @@ typedef int lf_status;
 enum {
   LF_OK = 0,
   /* The job goes on. The call changed nothing, except the receive blocks after LF_MISMATCH. */
-  LF_INVALID_ARGUMENT = 1, /**< Misuse on this rank. The other ranks did not see the call. */
+  LF_INVALID_ARGUMENT = 1, /**< Misuse that no other rank saw, or on all a bad folder. */
   LF_MISMATCH = 2,         /**< Ranks disagree on a collective's arguments. All members get this. */
   LF_OUT_OF_MEMORY = 3,
   /* The job is over, and every later call fails at once. */
@@ -147,7 +147,7 @@ LANDFALL_API lf_status lf_wait_for_disk(lf_job* job, bool* on_disk);
 /** For a program that stops early. The run does not count as finished at lf_leave, so the next one
  * goes on from its checkpoint on disk. All ranks call it. */
 LANDFALL_API lf_status lf_mark_unfinished(lf_job* job);
-/** Each checkpoint first runs the hooks, on its own thread and in the order of their adding. They
+/** Each checkpoint first runs the hooks, on the caller's thread and in their order. They
  * flush what the library cannot know, such as a NetCDF file. One that returns anything but 0 aborts
  * the job, and no rank gets that checkpoint. A hook may make any call but lf_checkpoint. `id` may
  * be null. */

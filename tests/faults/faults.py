@@ -130,7 +130,7 @@ def make_parser() -> argparse.ArgumentParser:
     listing.add_argument("--all", action="store_true", help="also those that run only by name")
     judging = command("check", check, "judge histories that were recorded elsewhere")
     judging.add_argument("folder", type=Path, help="holds the histories, at any depth")
-    judging.add_argument("--faults", type=Path, help="lines of JSON: see docs/guarantees.md")
+    judging.add_argument("--faults", type=Path, help="lines of JSON: see docs/testing.md")
     judging.add_argument("--skew", type=float, default=0.1, help="seconds that clocks may differ")
 
     one = command("run", run_scenario, "run and judge one scenario")
