@@ -1,11 +1,13 @@
-# A silent caller can crash an engine that renews its links
+# A silent caller of a spare endpoint crashed the engine
 
-**Open.** No fix was tried. [An earlier fix](short-cuts-end-fabric-job.md) caused it.
+**Found by** an independent tester (a model), in a fix that was not yet released.
 
-**Found by** an independent tester (a model).
+**How it showed.** With libfabric 2.6, a caller without the key held a connection through short cuts, and hung up. The engine died of SIGSEGV.
 
-**How it shows.** Over `tcp` of libfabric 2.6, a caller without the key connects during short cuts, sends nothing and later hangs up. The engine dies of SIGSEGV. Debian's libfabric did not in 9 runs.
+**Cause.** The gate had handed that socket to libfabric, and a renewal then closed its listener. That libfabric uses the freed listener is an inference.
 
-**Cause.** Each spare endpoint listens, and a later renewal closes it with the caller's socket pending. That libfabric then uses the freed listener is inferred.
+**Fix.** The gate hangs up on a spare's silent callers at once. No peer calls there.
 
-**Test.** None, since CI lacks that libfabric.
+**Cost.** None.
+
+**Test.** `fabric.Strangers`.

@@ -1,11 +1,13 @@
-# Two cards with one address do not take over for each other
+# A job ended with one of two cards that shared an address
 
-**Open.** No fix was tried. [An earlier fix](stuck-card-ends-job-with-fixed-ports.md) caused it.
+**Found by** an independent tester (a model), in a fix that was not yet released.
 
-**Found by** an independent tester (a model).
+**How it showed.** Each machine had one address on two unnumbered cards. With `--interface e0,e1`, the loss of e0 ended the job, though Linux routed by e1.
 
-**How it shows.** Each machine has one /32 on both cards of `--interface e0,e1`. The job fails when e0 goes down. It goes on if that address is also on `lo`.
+**Cause.** The job's one rail was tied to the first card that had its address.
 
-**Cause.** The second card is dropped as a duplicate, and the one rail is tied to the first device that has the address.
+**Fix.** The routes decide for an address of several cards.
 
-**Test.** None.
+**Cost.** None.
+
+**Test.** `unit.CardTowards.LeavesAnAddressOfSeveralCardsToTheRoutes`.

@@ -151,6 +151,7 @@ int card_towards(const std::vector<Interface>& all, const IpAddress& own, const 
   if (card == all.end() || card->is_loopback || card->is_dummy ||
       std::ranges::count(all, peer, &Interface::address) != 0)
     return 0;
+  if (std::ranges::count(all, own, &Interface::address) > 1) return 0;  // The routes choose one.
   if (card->is_local_bridge && !card->shares_subnet_with(peer)) return 0;
   const auto is_rival = [&](const Interface& each) {
     return each.index != card->index && each.shares_subnet_with(peer);

@@ -58,6 +58,22 @@ class Strangers(LinkTest):
         wait_for(lambda: self.held_callers() == 0, "the lane to hang up")
         self.expect_success()
 
+    def test_are_not_kept_by_a_spare_endpoint(self):
+        def ports():
+            lines = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+            return {int(line.split()[3].rpartition(":")[2]) for line in lines if "engine" in line}
+        first = ports()
+        self.filter("ip length > 1000 limit rate 1/day burst 1 packets reject with tcp reset")
+        wait_for(lambda: ports() - first, "a renewal")
+        self.await_rounds()
+        self.addCleanup(shell, "sysctl -qw net.ipv4.tcp_syncookies=1")
+        shell("sysctl -qw net.ipv4.tcp_syncookies=2")
+        for port in ports() - first:
+            with contextlib.suppress(ConnectionError):  # A spare that took no link is closed.
+                with socket.create_connection(("127.0.0.1", port), PATIENCE) as caller:
+                    self.assertEqual(caller.recv(1), b"")
+        self.expect_success()
+
     def test_cost_few_descriptors_in_a_flood(self):
         # As when the kernel's own queue is full, it then passes on callers that have sent nothing.
         self.addCleanup(shell, "sysctl -qw net.ipv4.tcp_syncookies=1")

@@ -4,9 +4,19 @@
 #include <gmock/gmock.h>
 
 #include "runtime/network_probe.hpp"
+#include "settings/interface_choice.hpp"
 
 namespace landfall::test {
 namespace {
+
+TEST(CardTowards, LeavesAnAddressOfSeveralCardsToTheRoutes) {
+  const IpAddress own = IpAddress::parse("10.1.0.1").value();
+  const IpAddress peer = IpAddress::parse("10.2.0.1").value();
+  std::vector<Interface> cards = {{.name = "e0", .address = own, .prefix = 32, .index = 2}};
+  EXPECT_EQ(card_towards(cards, own, peer, true), 2);
+  cards.push_back({.name = "e1", .address = own, .prefix = 32, .index = 3});
+  EXPECT_EQ(card_towards(cards, own, peer, true), 0);
+}
 
 /// Three nodes, each on a host of its own.
 class Networks : public testing::Test {

@@ -52,6 +52,14 @@ bool is_card(const SocketAddress& target) {
   return false;
 }
 
+/// No peer calls a spare endpoint, and libfabric 2 crashes on a caller that outlasts one.
+bool is_of_spare(int listener) {
+  sockaddr_storage own{};
+  socklen_t size = sizeof own;
+  auto* const address = reinterpret_cast<sockaddr*>(&own);
+  return getsockname(listener, address, &size) != 0 || !is_card(SocketAddress(address));
+}
+
 /// If false, errno is EAGAIN for a caller that has yet to send anything.
 bool take_key(int fd) {
   JobKey key{};
@@ -100,7 +108,7 @@ int gate_accept(int listener, sockaddr* address, socklen_t* size) {
   if (!is_guarded(listener)) return accept4(listener, address, size, 0);
   const int fd = accept4(listener, address, size, SOCK_NONBLOCK | SOCK_CLOEXEC);
   if (fd < 0 || take_key(fd)) return fd;
-  if (errno == EAGAIN) {
+  if (errno == EAGAIN && !is_of_spare(listener)) {
     key_due(fd) = KeyDue::from_peer;
     add_silent_caller(fd);
     return fd;
