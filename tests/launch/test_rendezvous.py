@@ -251,7 +251,7 @@ class Outsiders(RendezvousTest):
             self.addCleanup(socket.create_connection(("127.0.0.1", self.port)).close)
         wrong = self.launch_node(1, "--nodes 2", "true", token="a bad guess")
         self.fails(wrong, "different LANDFALL_TOKEN")
-        self.assertNotIn("a guess", wrong.text)
+        self.assertNotIn("a bad guess", wrong.text)
 
     def test_disturb_neither_the_start_nor_the_job(self):
         host = self.launch_node(0, "--nodes 2", *self.STEPS)
