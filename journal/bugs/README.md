@@ -9,6 +9,11 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [pe-hangs-in-mpi-finalize-at-exit](pe-hangs-in-mpi-finalize-at-exit.md) | A PE that calls MPI_Finalize at exit stays for its whole grace |
+| [folder-set-in-main-is-refused-without-launcher](folder-set-in-main-is-refused-without-launcher.md) | Without a launcher, an unnamed program that sets its folder itself cannot checkpoint beside a pipe |
+| [death-in-exit-handler-counts-as-finished](death-in-exit-handler-counts-as-finished.md) | A run counts as finished if a rank is killed in an exit handler |
+| [one-death-between-jobs-strands-the-second](one-death-between-jobs-strands-the-second.md) | One rank's death between two named jobs keeps the second from their folder |
+| [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
 | [allocate-holds-back-error](allocate-holds-back-error.md) | A large `allocate` held back the error of a fault |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
@@ -36,7 +41,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
 | [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see is saved and sent as an address |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
-| [idle-caller-crashes-renewed-engine](idle-caller-crashes-renewed-engine.md) | A silent caller can crash an engine that renews its links |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
@@ -81,7 +85,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [static-word-may-be-stored-twice](static-word-may-be-stored-twice.md) | A put to a static variable may store a word in parts, or twice |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
-| [two-cards-with-one-address-lose-failover](two-cards-with-one-address-lose-failover.md) | Two cards with one address do not take over for each other |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
@@ -96,6 +99,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [idle-caller-crashes-renewed-engine](idle-caller-crashes-renewed-engine.md) | A silent caller can crash an engine that renews its links |
+| [two-cards-with-one-address-lose-failover](two-cards-with-one-address-lose-failover.md) | Two cards with one address do not take over for each other |
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |
 | [advised-interrupt-ends-other-launchers](advised-interrupt-ends-other-launchers.md) | The interrupt that the launchers advised ended other launchers |
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
