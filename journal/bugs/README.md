@@ -99,6 +99,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [lost-finished-job-crashes-waiting-launcher](lost-finished-job-crashes-waiting-launcher.md) | A launcher that waited for others died once a script's first job had finished |
 | [idle-caller-crashes-renewed-engine](idle-caller-crashes-renewed-engine.md) | A silent caller can crash an engine that renews its links |
 | [two-cards-with-one-address-lose-failover](two-cards-with-one-address-lose-failover.md) | Two cards with one address do not take over for each other |
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |

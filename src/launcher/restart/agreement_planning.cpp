@@ -312,7 +312,7 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
       return leave_with({earlier->cause, earlier->is_in_doubt});
     return give_up(self_.outlook.last_words);
   }
-  if (lost_since_ && !rules_.has_disk && is_certain(prospect)) give_up(explain(prospect));
+  if (prospect.is_loss() && !rules_.has_disk && is_certain(prospect)) give_up(explain(prospect));
 }
 
 /// Only a launcher that has been in every attempt since the checkpoint's origin knows which

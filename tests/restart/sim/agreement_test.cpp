@@ -280,6 +280,17 @@ TEST(FinishedJobs, HaveTheirPiecesAwaitedButNotForEver) {
   EXPECT_EQ(job.launchers[0].plan().base.names, passed.names);
 }
 
+TEST(FinishedJobs, ThatAreLostLeaveLaunchersTimeToComeBack) {
+  Job job(5, false, 3, 0);
+  for (const int rank : {1, 2}) job.kill(rank);
+  fail_with_checkpoint(job, 0, {.id = {1, 1}, .sequel = {.is_passed = true}});
+  job.run_for(10s);
+  EXPECT_EQ(job.phase(0), LauncherPhase::idle);
+  for (const int rank : {1, 2}) job.boot_successor(rank);
+  job.run_for(20s);
+  EXPECT_EQ(job.phase(0), LauncherPhase::running) << job.launchers[0].status().cause;
+}
+
 /// Kills the members, and starts them again on their machines.
 void replace_members(Job& job) {
   job.rules.has_disk = true;
