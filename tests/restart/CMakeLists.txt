@@ -163,6 +163,8 @@ set_target_properties(dying_command PROPERTIES C_VISIBILITY_PRESET default
 add_restart_tests(owners Inputs FedInputs Members Copies Restarts Adoptions LateClaims Losses)
 set_tests_properties(restart.owners.Adoptions restart.owners.LateClaims restart.owners.Losses
                      PROPERTIES LABELS no-sanitizer)
+add_restart_tests(members Variables Inputs LostMemory)
+set_tests_properties(restart.members.LostMemory PROPERTIES LABELS no-sanitizer)
 add_restart_tests(disk_writers LostWriters)
 foreach(test room.Removals room.Errors writers.Waits writers.Sharing)
   string(REPLACE . ";" file_and_class disk_${test})
