@@ -35,7 +35,7 @@ job=$SLURM_JOB_ID
 time_is_up=
 had_left=
 trap 'time_is_up=yes
-  timeout 10 landfall finished "$LANDFALL_CHECKPOINT_DIR" 2> /dev/null && had_left=yes
+  timeout 10 landfall finished --after-success "$LANDFALL_CHECKPOINT_DIR" 2> /dev/null && had_left=yes
   scancel --signal=TERM "$job"' USR1
 
 # In the background, since a shell runs no trap while it waits for a command.
@@ -49,7 +49,7 @@ status=$?
 # A run that was told to end before it left its job has not finished, even if it exited with 0.
 if [[ ! $time_is_up || ($had_left && $status == 0) ]]; then
   [[ $status == 0 && -e $LANDFALL_CHECKPOINT_DIR ]] || exit $status
-  landfall finished "$LANDFALL_CHECKPOINT_DIR"
+  landfall finished --after-success "$LANDFALL_CHECKPOINT_DIR"
   status=$?
   ((status == 1)) || exit $status
 fi

@@ -4,14 +4,17 @@
 
 **How it showed.** The results were missing, and the same line was refused.
 
-**Cause.** Only a handler in `exit` took the mark back.
+**Cause.** The folder was marked within `leave`, and somebody had to live to take the mark back. Under `mpirun` or `srun`, or on a lost machine, nobody does.
 
-**Fix.** Ranks tell their launcher of the mark, and of their exit with 0. The launcher takes the mark back if the program ends in any other way. A script that fails after its program has succeeded leaves the mark, since the next member's claim needs it.
+**First fix.** `landfall run` took the mark back for a rank that it saw die. That left those two cases.
 
-**Still open.** Under `mpirun` and `srun` no process of Landfall learns that a rank was killed after leaving, nor does any if its machine is lost. The refusal then advises `LANDFALL_RERUN=on`.
+**Fix.** Before the mark, node 0's writer makes an empty file for each rank. The mark counts only once all are gone. A rank removes its own as the last act of `exit(0)`,
+and a launcher that succeeds removes all. A removal needs no room, so a run still finishes on a disk that has filled up meanwhile.
 
-**Not chosen.** To mark the folder only at `exit(0)`. A program that ends with `_exit(0)` or `exec` would then never finish.
+**Not chosen.** A process that watches the rank. Only a parent learns how a process ended, so it too could not tell `_exit(0)` from SIGKILL.
 
-**Cost.** None.
+**Cost.** Under `mpirun` or `srun`, a program that ends with `_exit(0)` or `exec` now counts as unfinished. One of the two cases has to be misjudged, and this way
+the same line only repeats the last steps. `until_done.sbatch` knows the exit status, and passes it on with `--after-success`.
+Each rank removes a file and syncs its folder, and waits up to `--grace` for a disk that stalls.
 
-**Test.** `restart.ends.Faults`, and `known.death-after-leaving-counts-as-finished` for what is open.
+**Test.** `restart.exits.Deaths`, `restart.exits.ShortCuts`, and `restart.ends.Faults` for a lost machine.

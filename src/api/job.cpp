@@ -10,6 +10,7 @@
 #include "base/log.hpp"
 #include "bootstrap/launcher_ending.hpp"
 #include "checkpoint/checkpoints.hpp"
+#include "checkpoint/exit_status.hpp"
 #include "checkpoint/run_end.hpp"
 #include "shm/handover.hpp"
 
@@ -18,6 +19,7 @@ namespace {
 
 Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
   auto* const hook = dynamic_cast<WaitingHook*>(bootstrap.get());  // The session keeps it.
+  note_next_job();
   const auto registration = std::make_shared<Registration>(*bootstrap);
   const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), heap);
   session->registration = registration;

@@ -19,7 +19,7 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
       holder_(holder),
       together_(std::move(together)),
       aside_(memory) {
-  keep_watched_marks();
+  keep_watched_marks(settings_.silence, [&] { job.check(); });
   int local_ranks = 0;
   for (int rank = 0; rank < job.size(); ++rank) {
     if (job.node_of(rank) != job.node()) continue;
@@ -302,7 +302,8 @@ void DiskCopies::end(bool is_finished) noexcept {
   if (std::exchange(has_ended_, true)) return;
   try {
     if (is_finished) {
-      watch_exit_status(registration_.id(), {registration_.checkpoint_dir(), registration_.name()},
+      watch_exit_status(registration_.id(),
+                        {registration_.checkpoint_dir(), registration_.name(), job_.rank()},
                         disk::patience_of(settings_));
     }
     is_marked_finished_ = is_finished;

@@ -2,8 +2,11 @@
 
 #include <unistd.h>
 
+#include <atomic>
+#include <cstdio>
 #include <cstdlib>
 #include <mutex>
+#include <utility>
 
 #include "bootstrap/launcher_ending.hpp"
 
@@ -12,10 +15,14 @@ namespace {
 
 struct Watch {
   std::mutex mutex;
-  std::atomic<pid_t> process = 0;
   disk::FinishedMarks marks;
+  disk::FinishedMarks kept;  ///< They count however the program ends, but are not confirmed yet.
   Duration patience{};
+  bool has_gone_on = false;
 };
+
+std::atomic<pid_t> watched_process = 0;  // A forked child answers for none of its parent's marks.
+std::atomic<bool> is_past_destructors = false;
 
 Watch& the_watch() {
   // Never destroyed, since a static Job may end after the other statics.
@@ -24,14 +31,25 @@ Watch& the_watch() {
 }
 
 void handle_exit(int status, void* /*argument*/) noexcept try {
+  if (::getpid() != watched_process) return;
+  if (status % 256 != 0) revoke_watched_marks();
   Watch& watch = the_watch();
-  if (::getpid() != watch.process) return;
   const std::scoped_lock lock(watch.mutex);
-  if (watch.marks.empty()) return;
-  status % 256 == 0 ? tell_launcher(kExitsWellRequest)
-                    : disk::revoke(watch.marks, disk::kFailedFile, watch.patience);
+  if (!watch.marks.empty()) {
+    ::fcloseall();  // It flushes as exit() is about to. A kill in that would cut the results short.
+    tell_launcher(kExitsWellRequest);
+  }
+  watch.kept.merge(watch.marks);
+  disk::confirm(std::exchange(watch.kept, {}), watch.patience);
 } catch (const std::bad_alloc&) {
   // The launcher goes by the rank's exit status.
+}
+
+/// A handler that is added now runs after every other, and after every library's destructors. Those
+/// may write results, as libgfortran's does.
+[[gnu::destructor]] void handle_exit_last() {
+  is_past_destructors = true;
+  if (watched_process != 0) ::on_exit(handle_exit, nullptr);
 }
 
 }  // namespace
@@ -39,19 +57,41 @@ void handle_exit(int status, void* /*argument*/) noexcept try {
 void watch_exit_status(std::uint64_t id, const disk::FinishedMark& mark, Duration patience) {
   Watch& watch = the_watch();
   const std::scoped_lock lock(watch.mutex);
+  if (watched_process.exchange(::getpid()) != ::getpid()) watch.marks = watch.kept = {};
   watch.marks[id] = mark;
   watch.patience = patience;
-  if (watch.process.exchange(::getpid()) == 0) ::on_exit(handle_exit, nullptr);
+  watch.has_gone_on = false;
+  if (is_past_destructors) handle_exit_last();
   tell_launcher(kMarksRequest, {mark.root, mark.name, std::to_string(id)});
 }
 
-void keep_watched_marks() {
-  Watch& watch = the_watch();
-  const std::scoped_lock lock(watch.mutex);
-  watch.marks.clear();
-  tell_launcher(kKeepsMarksRequest);
+void note_next_job() {
+  if (::getpid() != watched_process) return;
+  const std::scoped_lock lock(the_watch().mutex);
+  the_watch().has_gone_on = true;
 }
 
-void revoke_watched_marks() noexcept { handle_exit(EXIT_FAILURE, nullptr); }
+void keep_watched_marks(Duration patience, const std::function<void()>& check) {
+  tell_launcher(kKeepsMarksRequest);
+  if (::getpid() != watched_process) return;
+  Watch& watch = the_watch();
+  std::unique_lock lock(watch.mutex);
+  watch.kept.merge(watch.marks);
+  const disk::FinishedMarks kept = watch.kept;
+  lock.unlock();  // `check` may lead to exit().
+  if (!disk::confirm(kept, patience, check)) return;
+  lock.lock();
+  for (const auto& [id, mark] : kept) watch.kept.erase(id);
+}
+
+void revoke_watched_marks() noexcept try {
+  if (::getpid() != watched_process) return;
+  Watch& watch = the_watch();
+  const std::scoped_lock lock(watch.mutex);
+  disk::revoke(std::exchange(watch.marks, {}),
+               watch.has_gone_on ? disk::kKilledFile : disk::kFailedFile, watch.patience);
+} catch (const std::bad_alloc&) {
+  // They are not confirmed either.
+}
 
 }  // namespace landfall

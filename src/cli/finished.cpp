@@ -8,7 +8,7 @@
 
 namespace landfall {
 
-int run_finished(const std::optional<std::string>& dir) {
+int run_finished(const std::optional<std::string>& dir, bool has_succeeded) {
   if (!dir) return has_last_program_finished() ? 0 : 1;
   if (dir->empty()) throw Error(Code::invalid_argument, "the folder's name is empty");
   disk::PosixStorage storage;
@@ -19,8 +19,10 @@ int run_finished(const std::optional<std::string>& dir) {
                 fmt::format("no job has had '{}' as its --checkpoint-dir", *dir));
   int status = 0;
   for (const disk::Folder& job : jobs) {
-    if (job.is_finished()) continue;
-    log_line("{} has not finished", disk::name_job(job.job_name()));
+    if (has_succeeded ? job.has_reached_end() : job.is_finished()) continue;
+    log_line(
+        "{} has not finished{}", disk::name_job(job.job_name()),
+        job.has_left() ? ": it has left, but not every rank is known to have exited with 0" : "");
     status = 1;
   }
   return status;

@@ -191,6 +191,12 @@ disk::FinishedMarks Outcome::false_marks() const {
   return may_spoil_mark_.empty() ? disk::FinishedMarks{} : marks_;
 }
 
+disk::FinishedMarks Outcome::all_marks() const {
+  disk::FinishedMarks all = kept_marks_;
+  all.insert(marks_.begin(), marks_.end());
+  return all;
+}
+
 void Outcome::note_straggler(int rank) {
   note_error(layout_.name_rank(rank) + " did not exit");
   const auto place = std::ranges::lower_bound(stragglers_, rank);

@@ -29,7 +29,7 @@ class Outcome {
   void note_job_end(int rank, RunEnd end, bool may_rerun);
   void note_leave(int rank, Witness witness);
   void note_mark(int rank, std::uint64_t id, disk::FinishedMark mark);
-  void keep_marks() { marks_.clear(); }
+  void keep_marks() { kept_marks_.merge(marks_); }
   /// The process that made the mark exits with 0.
   void note_program_success(int rank) { may_spoil_mark_.erase(rank); }
   /// A rank ended by itself, with this wait status.
@@ -82,6 +82,8 @@ class Outcome {
   /// Once the ranks are gone, those of a program that has failed here. A doubt is not enough,
   /// since another launcher may have reported success.
   disk::FinishedMarks false_marks() const;
+  /// For a run that has succeeded. A program that ends in _exit or exec cannot confirm its own.
+  disk::FinishedMarks all_marks() const;
 
   /// Whether a rank has died of SIGINT or SIGTERM, which somebody must have sent.
   bool a_rank_was_interrupted() const { return a_rank_was_interrupted_; }
@@ -152,6 +154,7 @@ class Outcome {
   bool was_a_job_cut_short_ = false;
   bool may_rerun_ = false;
   disk::FinishedMarks marks_;
+  disk::FinishedMarks kept_marks_;
   std::set<int> may_spoil_mark_;  ///< Ranks whose programs are not known to have succeeded.
   std::set<int> in_mpi_;
   std::set<int> left_within_mpi_;

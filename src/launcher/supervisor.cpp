@@ -75,7 +75,10 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
     advance(now);
     if (is_over()) break;
   }
-  if (!outcome_.failed()) return 0;
+  if (!outcome_.failed()) {
+    disk::confirm(outcome_.all_marks(), disk::patience_of(settings_));
+    return 0;
+  }
   disk::revoke(outcome_.false_marks(), disk::kKilledFile, disk::patience_of(settings_));
   log_line("{}", outcome_.summary());
   return outcome_.exit_status();

@@ -111,12 +111,16 @@ class Faults(EndTest):
                 self.assertNotIn("restart", job.text)
                 self.assert_restores(1)
 
-    def test_a_run_whose_outcome_is_unknown_goes_on_only_on_the_users_word(self):
+    def test_a_run_whose_machine_is_lost_after_leaving_goes_on(self):
         first, _ = self.named_machines("save=1 leave say=ready await_file=never@1",
                                        "--max-restarts 1")
         self.lose(1)
         self.await_end_of_all()
         self.assertIn("outcome is unknown", first.text)
+        self.assert_restores(1)
+
+    def test_a_finished_run_goes_on_only_on_the_users_word(self):
+        self.run_saver("--nodes 2", "save=1")
         self.assert_refuses("holds a finished run.*LANDFALL_RERUN=on")
         self.assert_restores(1, env={"LANDFALL_RERUN": "on"})
 

@@ -1,46 +1,112 @@
 #include "checkpoint/disk/finished_mark.hpp"
 
+#include <future>
 #include <thread>
 
 #include "base/log.hpp"
+#include "base/scope_exit.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
-#include "checkpoint/disk/tenancy.hpp"
 
 namespace landfall::disk {
 namespace {
 
-void warn(std::string_view cause) {
-  log_line("the run has failed, but its folder may say that it has finished: {}", cause);
+constexpr Duration kTick = std::chrono::milliseconds(50);
+constexpr const char* kNotConfirmed = "the run's folder may not say that it has finished";
+constexpr const char* kNotRevoked =
+    "the run has failed, but its folder may say that it has finished";
+
+using MarkChange = std::function<void(Tenancy&, const FinishedMark&)>;
+
+void change_each(const FinishedMarks& marks, const MarkChange& change, const char* harm) {
+  for (const auto& [id, mark] : marks) {
+    try {
+      PosixStorage storage;
+      Tenancy tenancy({storage, mark.root, mark.name},
+                      {.owner = {}, .id = id, .host = {}, .boot = {}});
+      change(tenancy, mark);
+    } catch (const std::exception& error) {
+      log_line("{}: {}", harm, error.what());
+    }
+  }
+}
+
+bool change_on_thread(const FinishedMarks& marks, const MarkChange& change, const char* harm,
+                      std::optional<Duration> patience, const std::function<void()>& check = {}) {
+  if (marks.empty()) return true;
+  std::packaged_task<void()> task([=] { change_each(marks, change, harm); });
+  const std::future<void> done = task.get_future();
+  std::thread thread;
+  try {
+    thread = std::thread(std::move(task));
+  } catch (const std::system_error& error) {
+    log_line("{}: {}", harm, error.what());
+    return false;
+  }
+  const ScopeExit lets_go([&] {
+    if (thread.joinable()) thread.detach();
+  });
+  if (!patience) return false;
+  // Counting ticks leaves out the time for which this process is suspended.
+  for (Duration waited{}; done.wait_for(kTick) != std::future_status::ready;) {
+    if (check) check();
+    if ((waited += kTick) < *patience) continue;
+    log_line("{}: {} does not answer", harm, marks.begin()->second.root);
+    return false;
+  }
+  thread.join();
+  return true;
+}
+
+void remove_leaving_files(const Tenancy& tenancy, const FinishedMark& mark) {
+  const Folder& folder = tenancy.folder();
+  Storage& storage = folder.storage();
+  const std::string prefix = leaving_prefix(tenancy.claim().id);
+  for (const std::uint64_t number : folder.claims()) {
+    const Path claim = folder.path_of_claim(number);
+    // A rank trusts no listing, which may be from before the mark.
+    const std::vector<std::string> names =
+        mark.rank ? std::vector{prefix + std::to_string(*mark.rank)} : storage.list(claim);
+    bool has_changed = false;
+    for (const std::string& name : names)
+      has_changed |= name.starts_with(prefix) && storage.remove_entry(claim / name);
+    try {
+      if (has_changed) storage.sync_folder(claim);
+    } catch (const DiskError& error) {
+      if (!error.is_absence()) throw;
+    }
+  }
+}
+
+MarkChange adding(const char* file) {
+  return [file](Tenancy& tenancy, const FinishedMark& /*mark*/) { tenancy.mark_failed(file); };
 }
 
 }  // namespace
 
-std::future<void> begin_revoking(const FinishedMarks& marks, const char* file) try {
-  if (marks.empty()) return {};
-  std::packaged_task<void()> task([marks, file] {
-    for (const auto& [id, mark] : marks) {
-      try {
-        PosixStorage storage;
-        Tenancy tenancy({storage, mark.root, mark.name},
-                        {.owner = {}, .id = id, .host = {}, .boot = {}});
-        tenancy.mark_failed(file);
-      } catch (const std::exception& error) {
-        warn(error.what());
-      }
-    }
-  });
-  std::future<void> done = task.get_future();
-  std::thread(std::move(task)).detach();
-  return done;
-} catch (const std::system_error& error) {
-  warn(error.what());
-  return {};
+void ask_for_confirmations(const Tenancy& tenancy) try {
+  if (!tenancy.can_mark_finished()) return;
+  tenancy.check();
+  const Folder& folder = tenancy.folder();
+  const Path claim = tenancy.home_of_mark();
+  for (std::uint64_t rank = 0; rank < tenancy.claim().owner.ranks; ++rank)
+    folder.storage().create(claim / (leaving_prefix(tenancy.claim().id) + std::to_string(rank)));
+  folder.storage().sync_folder(claim);
+} catch (const Superseded&) {
+  // There will be no mark either.
+} catch (const DiskError& error) {
+  log_line("the run's folder cannot record whether all ranks live to exit: {}", error.what());
+}
+
+bool confirm(const FinishedMarks& marks, Duration patience, const std::function<void()>& check) {
+  return change_on_thread(marks, remove_leaving_files, kNotConfirmed, patience, check);
 }
 
 void revoke(const FinishedMarks& marks, const char* file, Duration patience) {
-  const std::future<void> done = begin_revoking(marks, file);
-  if (done.valid() && done.wait_for(patience) != std::future_status::ready)
-    warn(marks.begin()->second.root + " does not answer");
+  change_on_thread(marks, adding(file), kNotRevoked, patience);
+}
+
+void begin_revoking(const FinishedMarks& marks, const char* file) {
+  change_on_thread(marks, adding(file), kNotRevoked, std::nullopt);
 }
 
 }  // namespace landfall::disk

@@ -1,29 +1,41 @@
 #pragma once
 
 #include <cstdint>
-#include <future>
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/time.hpp"
-#include "checkpoint/disk/folder.hpp"
+#include "checkpoint/disk/tenancy.hpp"
+
+// A Job marks its folder as it leaves, but its program may have yet to write the results, and a
+// rank that is killed can tell nobody. So the mark counts only once it is confirmed for every rank.
+// That removes a file, which needs no room. A disk that had none for those files relies on the mark
+// being revoked.
 
 namespace landfall::disk {
 
-/// The mark that a Job puts in its folder as it leaves. The program may yet fail, and the writer is
-/// gone by then. So whoever learns of that failure takes the mark back.
 struct FinishedMark {
   std::string root;  ///< --checkpoint-dir
   std::string name;
+  std::optional<int> rank{};  ///< For which to confirm it. None means all.
 };
 
 /// By the Job's id.
 using FinishedMarks = std::map<std::uint64_t, FinishedMark>;
 
-/// On a thread of its own, which prints any error. A later Job's claim is left as it is.
+/// For node 0's writer, before it makes the mark. It prints any error.
+void ask_for_confirmations(const Tenancy& tenancy);
+
+// These work on a thread, since a stalled disk must not hold the caller for more than `patience`.
+// They print any error, and leave a later Job's claim as it is.
+
+/// `check` is called during the wait, and may throw. False if the disk has not answered.
+bool confirm(const FinishedMarks& marks, Duration patience,
+             const std::function<void()>& check = {});
 /// `file` is as in Tenancy::mark_failed.
-std::future<void> begin_revoking(const FinishedMarks& marks, const char* file);
-/// A stalled disk must not keep the process from ending.
 void revoke(const FinishedMarks& marks, const char* file, Duration patience);
+void begin_revoking(const FinishedMarks& marks, const char* file);
 
 }  // namespace landfall::disk

@@ -24,6 +24,10 @@ Key numbers_in(const std::string& name) {
 
 }  // namespace
 
+std::string leaving_prefix(std::uint64_t id) {
+  return fmt::format("{}{:016x}-", kLeavingPrefix, id);
+}
+
 std::string name_job(const std::string& name) {
   return name.empty() ? "a job with no name" : fmt::format("job '{}'", name);
 }
@@ -111,10 +115,25 @@ std::optional<std::string> Folder::taken_mark(std::uint64_t number) const {
   return std::nullopt;
 }
 
-bool Folder::has_reached_end() const {
+bool Folder::has_left() const {
   const std::uint64_t last = last_claim();
   if (const auto mark = taken_mark(last)) return mark->find(kFinishedInfix) != std::string::npos;
-  return claim_has(last, kFinishedFile) && !claim_has(last, kFailedFile);
+  return claim_has(last, kFinishedFile);
+}
+
+/// Beside a taken mark, the file is from the run that had the claim.
+bool Folder::is_revoked_by(const char* file) const {
+  const std::uint64_t last = last_claim();
+  return !taken_mark(last) && claim_has(last, file);
+}
+
+bool Folder::is_finished() const {
+  if (!has_reached_end() || is_revoked_by(kKilledFile)) return false;
+  const std::uint64_t last = last_claim();
+  std::string prefix(kLeavingPrefix);
+  if (const auto mark = taken_mark(last)) prefix += mark->substr(mark->rfind('-') + 1);
+  return std::ranges::none_of(storage_->list(path_of_claim(last)),
+                              [&](const std::string& name) { return name.starts_with(prefix); });
 }
 
 bool Folder::is_sealed(const Key& key) const {

@@ -35,8 +35,10 @@ inline constexpr std::string_view kTakenPrefix = "taken-by-";
 inline constexpr std::string_view kFinishedInfix = "-finished-";
 /// Beside kFinishedFile, it says that the run then failed.
 inline constexpr const char* kFailedFile = "failed";
-/// The same, from a launcher, for a program that did not live to exit with 0.
+/// The same for a program that was killed, or had gone on to another job.
 inline constexpr const char* kKilledFile = "killed";
+/// With a Job's id and a rank. The run has not finished while such a file stays beside its mark.
+inline constexpr std::string_view kLeavingPrefix = "leaving-";
 /// Begins the name of what is being written or removed.
 inline constexpr std::string_view kScratchPrefix = "tmp-";
 
@@ -78,11 +80,11 @@ class Folder {
   bool claim_has(std::uint64_t number, const char* file) const;
   /// The name that begins with kTakenPrefix, if the claim has one.
   std::optional<std::string> taken_mark(std::uint64_t number) const;
+  /// Whether its job has left with nothing more to do, however the program then ended.
+  bool has_left() const;
   /// Whether its run has finished, or has been killed after leaving.
-  bool has_reached_end() const;
-  bool is_finished() const {
-    return has_reached_end() && (taken_mark(last_claim()) || !claim_has(last_claim(), kKilledFile));
-  }
+  bool has_reached_end() const { return has_left() && !is_revoked_by(kFailedFile); }
+  bool is_finished() const;
   /// Whether it has or had a record, which it gets only once all its parts are synced.
   bool is_sealed(const Key& key) const;
   /// Also if all of them have since been lost.
@@ -104,10 +106,15 @@ class Folder {
   std::optional<std::string> verify(const Key& key) const;
 
  private:
+  bool is_revoked_by(const char* file) const;
+
   Storage* storage_;
   std::string job_name_;
   Path path_;
 };
+
+/// A rank's number follows it.
+std::string leaving_prefix(std::uint64_t id);
 
 /// "job 'sea'" or "a job with no name"
 std::string name_job(const std::string& name);

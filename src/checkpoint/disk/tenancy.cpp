@@ -193,10 +193,13 @@ void Tenancy::check_neighbours() const {
   for (const Folder& other : Folder::all_in(folder_.storage(), folder_.root())) {
     // A program may be killed on its way from one job to the next, and then skips the first.
     if (other.path() == folder_.path() || other.has_reached_end() || !other.has_sealed()) continue;
+    const bool has_left = other.has_left();
+    if (has_left && may_rerun_) continue;
     throw Refusal(fmt::format(
         "{} belongs to another job: {} has not finished, and this is {}. Give each job its own "
-        "folder",
-        folder_.root().string(), name_job(other.job_name()), name_job(folder_.job_name())));
+        "folder{}",
+        folder_.root().string(), name_job(other.job_name()), name_job(folder_.job_name()),
+        has_left ? ", or set LANDFALL_RERUN=on if that job is skipped on purpose" : ""));
   }
 }
 
@@ -239,7 +242,7 @@ void Tenancy::check_owner(Right right, const Claim* earlier) {
   }
   claim_.input = input;
   if (right == Right::none && !may_rerun_ && folder_.is_finished()) {
-    // It may have been killed after leaving, with nobody left to say so.
+    // A script may have had more to do with it.
     throw Refusal(fmt::format(
         "{} holds a finished run. If its results are missing, go on from its last checkpoint with "
         "LANDFALL_RERUN=on. For a new run, choose another folder",
@@ -304,7 +307,7 @@ void Tenancy::check() const {
 
 void Tenancy::release(bool is_finished) const {
   check();
-  const Path claim = folder_.path_of_claim(is_held() ? number_ : follows_.value_or(0));
+  const Path claim = home_of_mark();
   if (is_held()) {
     folder_.storage().rename(lease(), claim / (is_finished ? kFinishedFile : kReleasedFile));
   } else if (is_finished && folder_.has_sealed()) {

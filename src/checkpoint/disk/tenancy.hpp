@@ -56,6 +56,9 @@ class Tenancy {
   void check() const;
   /// Whether it has a claim, or at least has shut out the last job.
   bool can_mark_finished() const { return is_held() || has_displaced_; }
+  Path home_of_mark() const {
+    return folder_.path_of_claim(is_held() ? number_ : follows_.value_or(0));
+  }
   void release(bool is_finished) const;
   /// Needs only the claim's id. Overrules release(true), whether that comes before or after.
   /// `file` is kFailedFile or kKilledFile.

@@ -17,6 +17,7 @@
 #include "base/version.hpp"
 #include "base/waiting.hpp"
 #include "checkpoint/disk/desk.hpp"
+#include "checkpoint/disk/finished_mark.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "settings/settings.hpp"
@@ -124,7 +125,7 @@ class Writer {
         const Desk::Ending ending = desk_.ending();
         if (std::exchange(closed_at, ending.news) != ending.news) drain_.close();
         if (ending.is_complete) {
-          if (node_ == 0) drain_.release(ending.is_finished && !was_told_to_end());
+          if (node_ == 0) release(ending.is_finished && !was_told_to_end());
           desk_.exit(0);
         }
         if (const Desk::Ending now = desk_.ending(); !now.is_complete && now.news == ending.news)
@@ -132,6 +133,11 @@ class Writer {
         pause.reset();
       }
     }
+  }
+
+  void release(bool is_finished) {
+    if (is_finished) ask_for_confirmations(tenancy_);
+    drain_.release(is_finished);
   }
 
   /// Each rank calls a new writer only once it misses the old one.

@@ -129,8 +129,11 @@ class Restarter {
       record_->remove();
     record_.reset();  // Before the port is free for that one.
     if (mesh_) mesh_->finish();
-    if (phase() != LauncherPhase::succeeded)
+    if (phase() == LauncherPhase::succeeded) {
+      disk::confirm(marks_, disk::patience_of(settings_));
+    } else {
       disk::revoke(false_marks_, disk::kKilledFile, disk::patience_of(settings_));
+    }
     return conclude();
   }
 
@@ -399,6 +402,7 @@ class Restarter {
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
+    marks_ = outcome.all_marks();
     // A restart that goes back to the disk must not find the run finished.
     false_marks_ = outcome.false_marks();
     disk::begin_revoking(false_marks_, disk::kKilledFile);
@@ -478,7 +482,8 @@ class Restarter {
   std::vector<std::pair<LauncherId, Fields>> early_;
   StatusReader reader_{rules_.places, launchers()};
   std::shared_ptr<const Roll> announced_roll_;
-  disk::FinishedMarks false_marks_;  ///< Of the last attempt here.
+  disk::FinishedMarks marks_;  ///< Of the last attempt here.
+  disk::FinishedMarks false_marks_;
   Time next_advice_;
   bool wait_is_endless_ = false;
   int interrupt_ = 0;
