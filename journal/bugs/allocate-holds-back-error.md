@@ -8,7 +8,7 @@
 
 **Fix.** The zeroing looks for a fault every 4 MiB.
 
-**Not changed.** `reallocate_bytes` and the last copy of a restore still run to their end. Stopping halfway would leave the program's data half replaced, and the call would fail on some ranks only.
+[`reallocate_bytes`](reallocate-holds-back-error.md) had the same mistake.
 
 **Cost.** None.
 

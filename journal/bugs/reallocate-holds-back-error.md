@@ -1,11 +1,15 @@
-# A large `reallocate_bytes` holds back an error
-
-**Open.** No fix was tried. It is what [the fix of `allocate`](allocate-holds-back-error.md) left.
+# A large `reallocate_bytes` held back an error
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A peer is killed while a block grows over heap that was used before. With five ranks of 3 GiB on one core, the survivor has its error after 9 s.
+**How it showed.** A peer was killed while a block grew over heap that had been used before. With five ranks of 3 GiB on one core, the survivor had its error after 9 s.
 
-**Cause.** The call zeroes the new part without looking for a fault.
+**Cause.** The call moved and zeroed without looking for a fault.
 
-**Test.** None.
+**Fix.** It first does all that leaves the old block unchanged, and looks for a fault every 4 MiB. Then the ranks vote. A first draft had no such vote, so the call would have failed on a slow rank and succeeded on a quick one.
+
+What follows the vote writes over the old place, and must run to its end: an error promises the block as it was, and undoing a move takes as long as the move. The call is committed by then, like a restore in its last copy.
+
+**Cost.** One more vote in each resize.
+
+**Test.** `LongCopies.TheZeroesOfAGrowingBlockEndWithTheJob`, in `system.LongCopies.EndWithTheJob`.

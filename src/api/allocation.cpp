@@ -135,6 +135,7 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
     const Claim claim = memory.allocation_around(old).value();
     memory.release(old.offset);
     Extent place{old.offset, need.bytes};
+    std::optional<Extent> used;
     try {
       const std::uint64_t next_gap = memory.find_in_heap(need.bytes, need.alignment, old.offset);
       if (largest(call, {next_gap})[0] != old.offset ||
@@ -142,13 +143,14 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
         place = agree_on_place(call, *session_, need);
       }
       reserve(call, *session_, place);
+      used = memory.claim_in_heap(place);
+      memory.refill_in_heap(*used, {old.offset, block.bytes_.size()},
+                            std::min(block.bytes_.size(), mine), [&] { call.vote(); });
     } catch (...) {
+      if (used) memory.release(place.offset);
       memory.restore_in_heap(claim);
       throw;
     }
-    // No fault ends this early, since the block would be left half moved.
-    memory.zero_in_heap(
-        memory.claim_in_heap(place, {old.offset, std::min(block.bytes_.size(), mine)}));
     block.bytes_ = {memory.at(place), mine};
     try {
       call.vote();  // Nobody may put to it before everybody has moved it.

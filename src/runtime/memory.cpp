@@ -195,18 +195,30 @@ std::uint64_t Memory::find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
   return heap_.find(bytes, alignment, from);
 }
 
-Extent Memory::claim_in_heap(const Extent& extent, const Extent& contents) {
-  std::unique_lock lock(mutex_);
+Extent Memory::claim_in_heap(const Extent& extent) {
+  const std::scoped_lock lock(mutex_);
   heap_.claim(extent);
   const std::uint64_t end = extent.offset + extent.bytes;
   const std::uint64_t used_end = std::min(heap_high_water_, end);
   const std::uint64_t shown = round_up(std::max(heap_high_water_, sparse_bytes_), kLargestPage);
   if (end > shown) heap_mapping_.show_to_debuggers({shown, round_up(end, kLargestPage) - shown});
   heap_high_water_ = std::max(heap_high_water_, end);
-  lock.unlock();
-  if (contents.offset != extent.offset) move_in_heap(contents, extent.offset);
-  const std::uint64_t fresh = extent.offset + contents.bytes;
-  return {fresh, std::max(used_end, fresh) - fresh};
+  return {extent.offset, std::max(used_end, extent.offset) - extent.offset};
+}
+
+void Memory::refill_in_heap(const Extent& used, const Extent& block, std::uint64_t kept,
+                            const std::function<void()>& agree) {
+  const std::uint64_t fresh = used.offset + kept;
+  const std::uint64_t end = std::max(fresh, used.offset + used.bytes);
+  const std::uint64_t below = std::clamp(block.offset, fresh, end);
+  const std::uint64_t above = std::clamp(block.offset + block.bytes, fresh, end);
+  const bool is_apart = !overlap({used.offset, kept}, block);
+  zero_in_heap({fresh, below - fresh}, check_);
+  zero_in_heap({above, end - above}, check_);
+  if (is_apart) move_in_heap({block.offset, kept}, used.offset, check_);
+  agree();
+  if (!is_apart && block.offset != used.offset) move_in_heap({block.offset, kept}, used.offset, {});
+  zero_in_heap({below, above - below});
 }
 
 void Memory::zero_in_heap(const Extent& extent, const LongWork::Check& check) {
@@ -224,7 +236,7 @@ void Memory::zero_in_heap(const Extent& extent, const LongWork::Check& check) {
 }
 
 /// Reading a hole would give it a page, so holes move as holes.
-void Memory::move_in_heap(const Extent& contents, std::uint64_t to) {
+void Memory::move_in_heap(const Extent& contents, std::uint64_t to, const LongWork::Check& check) {
   const std::uint64_t start = in_file(contents).offset;
   const auto next = [&](std::uint64_t from, int kind) {
     const off_t found = lseek(file_.get(), static_cast<off_t>(start + from), kind);
@@ -236,16 +248,19 @@ void Memory::move_in_heap(const Extent& contents, std::uint64_t to) {
     const std::uint64_t data = next(done, SEEK_DATA);
     parts.push_back({{done, data - done}, true});
     done = next(data, SEEK_HOLE);
-    parts.push_back({{data, done - data}, false});
+    for (std::uint64_t at = data; at < done; at += LongWork::kBytesBetweenChecks)
+      parts.push_back({{at, std::min(LongWork::kBytesBetweenChecks, done - at)}, false});
   }
   if (to > contents.offset) std::ranges::reverse(parts);  // The two places may overlap.
+  LongWork work(check);
   for (const auto& [part, is_hole] : parts) {
     if (is_hole) {
-      zero_in_heap({to + part.offset, part.bytes});
+      zero_in_heap({to + part.offset, part.bytes}, check);
     } else {
       std::memmove(heap_start() + to + part.offset, heap_start() + contents.offset + part.offset,
                    part.bytes);
     }
+    work.count(part.bytes);
   }
 }
 

@@ -71,9 +71,13 @@ class Memory final : public NodeMemory {
 
   std::uint64_t find_in_heap(std::uint64_t bytes, std::uint64_t alignment,
                              std::uint64_t from) const;
-  /// Moves `contents`, which may overlap it, to its start. Returns the part of the rest that may
-  /// not be zero.
-  Extent claim_in_heap(const Extent& extent, const Extent& contents = {});
+  /// Returns the part that may not be zero, which begins where `extent` does.
+  Extent claim_in_heap(const Extent& extent);
+  /// Moves the first `kept` bytes of `block` to the start of `used`, and zeroes the rest of that.
+  /// The two may overlap. It does all that leaves `block` unchanged first, and then calls `agree`.
+  /// After that no fault ends it early, since the block would be left half moved.
+  void refill_in_heap(const Extent& used, const Extent& block, std::uint64_t kept,
+                      const std::function<void()>& agree);
   void zero_in_heap(const Extent& extent, const LongWork::Check& check = {});
   /// Undoes a release.
   void restore_in_heap(const Claim& claim);
@@ -114,7 +118,7 @@ class Memory final : public NodeMemory {
   };
 
   std::optional<std::uint64_t> symmetric_offset(const void* address, std::size_t bytes) const;
-  void move_in_heap(const Extent& contents, std::uint64_t to);
+  void move_in_heap(const Extent& contents, std::uint64_t to, const LongWork::Check& check);
   std::byte* heap_start() const { return heap_mapping_.bytes().data(); }
   std::uint64_t offset_in_heap(const void* address) const {
     return reinterpret_cast<std::uintptr_t>(address) - extent_of(heap_mapping_.bytes()).offset;

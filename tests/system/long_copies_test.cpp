@@ -83,33 +83,67 @@ TEST(LongCopies, ACheckpointAndAReservationEndWithTheJob) {
 }
 
 /// The job fails while rank 0 zeroes the first page.
-TEST(LongCopies, TheZeroesOfAnAllocationEndWithTheJob) {
-  constexpr std::size_t kBytes = 7 << 20;
-  Job job(bootstrap());
-  static std::byte* start = nullptr;
-  static std::atomic<bool> is_zeroing = false;
-  static std::atomic<bool> has_failed = false;
-  {
-    auto earlier = job.allocate<std::byte>(kBytes);
-    start = earlier.data();
-    earlier[kBytes - 1] = std::byte{1};
-  }
-  std::signal(SIGSEGV, [](int) {
-    for (is_zeroing = true; !has_failed;) usleep(1000);
-    mprotect(start, 1, PROT_READ | PROT_WRITE);
-  });
-  std::jthread aborts;
-  if (job.rank() == 0) {
-    ASSERT_EQ(mprotect(start, 1, PROT_NONE), 0);
-    aborts = std::jthread([&] {
-      EXPECT_TRUE(eventually([] { return is_zeroing.load(); }));
+/// Has rank 0 abort the job in the middle of its first store to `page`.
+class AbortAtStore {
+ public:
+  AbortAtStore(Job& job, std::byte* page) {
+    if (job.rank() != 0) return;
+    guarded = page;
+    is_storing = has_failed = false;
+    std::signal(SIGSEGV, [](int) {
+      for (is_storing = true; !has_failed;) usleep(1000);
+      mprotect(guarded, 1, PROT_READ | PROT_WRITE);
+    });
+    EXPECT_EQ(mprotect(page, 1, PROT_NONE), 0);
+    aborts_ = std::jthread([&job] {
+      EXPECT_TRUE(eventually([] { return is_storing.load(); }));
       job.abort("enough");
       has_failed = true;
     });
   }
-  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.allocate<std::byte>(kBytes); }));
-  EXPECT_TRUE(job.rank() != 0 || start[kBytes - 1] == std::byte{1}) << "it went on to the end";
-  std::signal(SIGSEGV, SIG_DFL);
+  AbortAtStore(const AbortAtStore&) = delete;
+  AbortAtStore& operator=(const AbortAtStore&) = delete;
+  ~AbortAtStore() { std::signal(SIGSEGV, SIG_DFL); }
+
+ private:
+  static inline std::byte* guarded = nullptr;
+  static inline std::atomic<bool> is_storing;
+  static inline std::atomic<bool> has_failed;
+
+  std::jthread aborts_;
+};
+
+constexpr std::size_t kUsedBytes = 7 << 20;
+
+/// Returns the heap's start. Its byte before kUsedBytes is then 1.
+std::byte* use_heap(Job& job) {
+  auto earlier = job.allocate<std::byte>(kUsedBytes);
+  earlier[kUsedBytes - 1] = std::byte{1};
+  return earlier.data();
+}
+
+TEST(LongCopies, TheZeroesOfAnAllocationEndWithTheJob) {
+  Job job(bootstrap());
+  std::byte* const start = use_heap(job);
+  const AbortAtStore aborts(job, start);
+  EXPECT_TRUE(fails(Code::rank_aborted, "enough", [&] { job.allocate<std::byte>(kUsedBytes); }));
+  EXPECT_TRUE(job.rank() != 0 || start[kUsedBytes - 1] == std::byte{1}) << "it went on to the end";
+}
+
+TEST(LongCopies, TheZeroesOfAGrowingBlockEndWithTheJob) {
+  constexpr std::size_t kOldBytes = 1 << 20;
+  Job job(bootstrap());
+  std::byte* const start = use_heap(job);
+  Allocation block = job.allocate_bytes(kOldBytes);
+  std::ranges::fill(block.bytes(), std::byte{2});
+  const AbortAtStore aborts(job, start + kOldBytes);
+  EXPECT_TRUE(
+      fails(Code::rank_aborted, "enough", [&] { job.reallocate_bytes(block, kUsedBytes); }));
+  EXPECT_TRUE(job.rank() != 0 || start[kUsedBytes - 1] == std::byte{1}) << "it went on to the end";
+  EXPECT_EQ(block.bytes().size(), kOldBytes);
+  EXPECT_EQ(std::ranges::count(block.bytes(), std::byte{2}), kOldBytes);
+  EXPECT_TRUE(job.is_symmetric(start, kOldBytes));
+  EXPECT_FALSE(job.is_symmetric(start + kOldBytes, 1));
 }
 
 TEST(LongCopies, AGetWithinTheNodeIsNoSilence) {
