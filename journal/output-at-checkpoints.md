@@ -63,8 +63,8 @@ A library that was loaded late must be held during its flush. `dlopen`, `dlsym` 
 constructor holds. So a thread of its own asks. If no object is loaded or unloaded for a second and that thread has no answer, the
 flush runs within `dl_iterate_phdr`, which keeps the library mapped. Later checkpoints do not wait while that thread is unanswered.
 
-A constructor that waits for the checkpoint also keeps every `dlclose` out. One race is left: the loader may only have been slow, and
-unload that very library in the moment of the flush.
+A constructor that waits for the checkpoint also keeps every `dlclose` out. But the loader may only have been slow, so the flush also
+[holds back that library's destructors](bugs/libgfortran-is-unloaded-during-flush.md).
 
 ## An asynchronous read
 
@@ -81,8 +81,8 @@ An independent tester (a model) filled the disk before the checkpoint, and found
 |---|---|
 | A formatted record of over 4 KiB bypasses the file's buffer. If that write fails, it stays in the line's buffer, which `INQUIRE(SIZE=)` does not flush. | Every formatted unit gets `FLUSH`, and so a formatted `NEWUNIT` gets the handler. The line's buffer lies behind the lock in the record, whose place differs by version, so we do not look into it. |
 | We had assumed that a unit which was last read holds no output. But `READ` ignores the failure of its flush. | A regular file with dirty bytes is flushed in either mode. A `READ` of another record overwrites those bytes, which a run without a fault loses too. |
-| The C library had dropped it, and set `ferror`. A run without a fault loses it too, but a program that checks at its end would fail there, restart from a later checkpoint, and succeed. | `ferror` of a regular file fails the checkpoint. `clearerr` says that the program has dealt with it. Pipes, sockets and standard error are left out, since programs rightly go on without those. |
-| In the buffer of a `std::cout` that `failbit` had muted. | The buffer is flushed in any state. `bad()` fails nothing, since `badbit` and `rdbuf(nullptr)` are common ways to mute. While `cout` is synchronized with C, its failures show in `ferror(stdout)`. |
+| The C library had dropped it, and set `ferror`. A run without a fault loses it too, but a program that checks at its end would fail there, restart from a later checkpoint, and succeed. | `ferror` of a regular file fails the checkpoint. `clearerr` says that the program has dealt with it. So does that of a pipe or socket, [but not of standard error](bugs/closed-progress-pipe-ends-healthy-job.md). |
+| In the buffer of a `std::cout` that `failbit` had muted. | The buffer is flushed in any state. `bad()` fails nothing, since `badbit` and `rdbuf(nullptr)` are common ways to mute. While `cout` is synchronized with C, its failures show in `ferror(stdout)`. Otherwise [its buffer is watched](bugs/checkpoint-passes-bad-cout.md). |
 
 ## Hooks
 

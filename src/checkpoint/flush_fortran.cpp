@@ -15,6 +15,7 @@
 #include "base/clock.hpp"
 #include "base/fd.hpp"
 #include "checkpoint/fortran_units.hpp"
+#include "checkpoint/fortran_writes.hpp"
 #include "checkpoint/null_fault.hpp"
 #include "landfall/error.hpp"
 #include "landfall/landfall.h"
@@ -261,7 +262,8 @@ std::optional<std::string> flush_and_remove_held(std::vector<WrittenUnit>& units
   return loss;
 }
 
-std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage& image) {
+std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage& image,
+                                          std::vector<WrittenUnit>& seen) {
   const Call inquire = calls.inquire;
   const Call flush = calls.flush;
 
@@ -286,6 +288,7 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
     if (!ask_if_open(kNoUnit).has_value()) return lacks_calls();
     return "cannot flush Fortran's units, since it does not know this version of libgfortran";
   }
+  seen.insert(seen.end(), units->begin(), units->end());
   std::optional<std::string> loss = flush_and_remove_held(*units);
   const auto note = [&](const WrittenUnit& unit, int error) {
     if (error == 0 || loss) return;
@@ -330,14 +333,25 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
 std::optional<std::string> flush_fortran() try {
   const Calls offered = std::exchange(offered_calls, {});
   std::optional<std::string> first_loss;
+  std::vector<WrittenUnit> units;
   for_each_fortran_image([&](const FortranImage& image, bool is_ready) {
     if (!is_ready && !has_open_unit(image)) return;
-    const std::optional<std::string> loss = flush_units_of(calls_of(image, offered), image);
+    std::optional<DestructorsHeldBack> held_back;
+    if (is_ready) watch_writes(image);
+    if (!is_ready) held_back.emplace(image);
+    const std::optional<std::string> loss = flush_units_of(calls_of(image, offered), image, units);
     if (!first_loss) first_loss = loss;
   });
-  return first_loss;
+  const std::optional<std::string> earlier_loss = take_failed_write(units);
+  return first_loss ? first_loss : earlier_loss;
 } catch (const Error& error) {
   return error.what();
+}
+
+void watch_fortran() {
+  for_each_fortran_image([](const FortranImage& image, bool is_ready) {
+    if (is_ready) watch_writes(image);
+  });
 }
 
 }  // namespace landfall

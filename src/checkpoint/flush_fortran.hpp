@@ -10,4 +10,7 @@ namespace landfall {
 /// output is lost.
 std::optional<std::string> flush_fortran();
 
+/// From here on, a flush also reports writes that failed before it.
+void watch_fortran();
+
 }  // namespace landfall

@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <iostream>
 
@@ -15,6 +16,7 @@
 #include "base/waiting.hpp"
 #include "bootstrap/output_receipt.hpp"
 #include "checkpoint/flush_fortran.hpp"
+#include "checkpoint/watched_cout.hpp"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's names.
 extern "C" {
@@ -84,9 +86,11 @@ std::string name_of(FILE* stream) {
 }
 
 /// The C library drops its buffer when a write fails. A program may look for that only as it ends,
-/// and a restart would have cleared the error by then. A terminal keeps nothing anyway.
+/// and a restart would have cleared the error by then. A terminal keeps nothing anyway, and
+/// standard error has no results.
 bool has_lost_output(FILE* stream) {
-  if (::ferror_unlocked(stream) == 0 || ::__fwritable(stream) == 0) return false;
+  if (stream == stderr || ::ferror_unlocked(stream) == 0 || ::__fwritable(stream) == 0)
+    return false;
   const int descriptor = ::fileno(stream);
   struct stat file {};
   if (::fstat(descriptor, &file) != 0 || (::fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY)
@@ -104,11 +108,39 @@ std::string hint_at_full_disk(FILE* stream) {
   return is_full ? fmt::format(" ({})", std::generic_category().message(ENOSPC)) : "";
 }
 
+/// What glibc keeps behind the FILE of a stream that has no descriptor.
+struct CookieStream {
+  const void* methods;
+  const void* cookie;
+  cookie_io_functions_t functions;
+};
+
+template <class Part>
+Part read_behind(const FILE* stream) {
+  Part part{};
+  std::memcpy(static_cast<void*>(&part), reinterpret_cast<const char*>(stream) + sizeof(FILE),
+              sizeof part);
+  return part;
+}
+
+CookieStream sample_memory_stream() {
+  FILE* const stream = ::fmemopen(nullptr, 1, "w+");
+  if (stream == nullptr) return {};
+  const ScopeExit closes([&] { std::fclose(stream); });
+  return read_behind<CookieStream>(stream);
+}
+
 void flush_c_streams(Losses& losses) {
+  // One from fmemopen holds no output, and may be too short on purpose. No call tells it from one
+  // from fopencookie, which may hold some.
+  static const CookieStream in_memory = sample_memory_stream();
   // fflush(nullptr) locks input streams too, and so waits for a thread that is blocked in fgets.
   _IO_list_lock();
   const ScopeExit unlocks(_IO_list_unlock);
   for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
+    if (read_behind<const void*>(stream) == in_memory.methods &&
+        read_behind<CookieStream>(stream).functions.write == in_memory.functions.write)
+      continue;
     errno = 0;
     if (::__fpending(stream) != 0 && std::fflush(stream) != 0) {
       const int error = errno != 0 ? errno : EIO;
@@ -132,6 +164,13 @@ std::optional<std::string> flush_buffers() {
   flush_stream(std::wcout, "standard output", losses);
   flush_stream(std::clog, "standard error", losses);
   flush_stream(std::wclog, "standard error", losses);
+  watch_cout();  // The program may have parted it from C's since it joined.
+  if (const int error = lost_cout_error(); error != 0 && error != EBADF) {
+    losses.note(
+        fmt::format("cannot flush standard output: an earlier write has failed ({}). If the "
+                    "program has dealt with that, let it call std::cout.clear()",
+                    std::generic_category().message(error)));
+  }
   if (const auto loss = flush_fortran()) losses.note(*loss);
   flush_c_streams(losses);
   return losses.first();
@@ -139,7 +178,10 @@ std::optional<std::string> flush_buffers() {
 
 }  // namespace
 
-void keep_lines_whole() {
+void prepare_output() {
+  watch_cout();
+  watch_fortran();
+  // A full buffer ends within a line, to which the next attempt's first would be glued.
   const bool is_unbuffered = ::__fbufsize(stdout) == 1;
   if (!is_unbuffered) ::setlinebuf(stdout);
 }

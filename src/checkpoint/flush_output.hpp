@@ -6,8 +6,8 @@
 
 namespace landfall {
 
-/// A full buffer ends within a line, to which the next attempt's first would be glued.
-void keep_lines_whole();
+/// As a job joins that may restart or resume. Begins to watch for output that is lost.
+void prepare_output();
 
 /// Hands the kernel what the program has buffered in C streams, Fortran units and C++'s standard
 /// streams. A restart does not repeat the steps that wrote it. Says what failed, if output is lost.

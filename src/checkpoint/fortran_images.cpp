@@ -73,6 +73,7 @@ std::optional<FortranImage> image_of(const dl_phdr_info& info) {
 
   FortranImage image;
   image.path = info.dlpi_name;
+  image.object = info;
   for (const auto& segment : std::span(info.dlpi_phdr, info.dlpi_phnum)) {
     if (segment.p_type != PT_LOAD) continue;
     const std::uint64_t start = info.dlpi_addr + segment.p_vaddr;
@@ -207,7 +208,43 @@ class Hold {
   Outcome outcome_ = Outcome::no_answer;
 };
 
+/// The word that names the destructor which runs first, or null.
+const std::uintptr_t* find_first_destructor(const dl_phdr_info& object) {
+  std::uintptr_t start = 0;
+  std::uintptr_t bytes = 0;
+  for (const auto& segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+    if (segment.p_type != PT_DYNAMIC) continue;
+    const auto* entry = reinterpret_cast<const Elf64_Dyn*>(object.dlpi_addr + segment.p_vaddr);
+    for (; entry->d_tag != DT_NULL; ++entry) {
+      if (entry->d_tag == DT_FINI_ARRAY) start = object.dlpi_addr + entry->d_un.d_ptr;
+      if (entry->d_tag == DT_FINI_ARRAYSZ) bytes = entry->d_un.d_val;
+    }
+  }
+  return bytes == 0 ? nullptr : reinterpret_cast<const std::uintptr_t*>(start + bytes) - 1;
+}
+
+std::mutex destructors_turn;
+std::atomic<std::uintptr_t> held_destructor;
+
+void await_turn_and_destroy() {
+  const auto destroy = reinterpret_cast<void (*)()>(held_destructor.load());
+  { const std::scoped_lock lock(destructors_turn); }
+  destroy();
+}
+
 }  // namespace
+
+DestructorsHeldBack::DestructorsHeldBack(const FortranImage& image)
+    : image_(image), lock_(destructors_turn), first_(find_first_destructor(image.object)) {
+  if (first_ == nullptr) return;
+  held_destructor = *first_;
+  ElfObject(image.object)
+      .overwrite(*first_, reinterpret_cast<std::uintptr_t>(&await_turn_and_destroy));
+}
+
+DestructorsHeldBack::~DestructorsHeldBack() {
+  if (first_ != nullptr) ElfObject(image_.object).overwrite(*first_, held_destructor);
+}
 
 void for_each_fortran_image(const std::function<void(const FortranImage&, bool)>& visit) {
   // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it misreads std::promise.
@@ -225,7 +262,7 @@ void for_each_fortran_image(const std::function<void(const FortranImage&, bool)>
       }
     };
     if (is_held) visit_current();
-    // The constructor that blocks the loader also keeps other threads from unloading the library.
+    // This keeps it mapped, but a loader that was only slow may yet run its destructors.
     if (hold.outcome() == Hold::Outcome::no_answer) with_objects_fixed(visit_current);
   }
 }

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <link.h>
+
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +31,7 @@ struct FortranImage {
   }
 
   std::string path;  ///< Empty for the program.
+  dl_phdr_info object{};
   Extent addresses;
   std::vector<Extent> variables;  ///< Those that start as zero.
   std::multimap<std::string, std::uintptr_t> functions;
@@ -36,5 +40,20 @@ struct FortranImage {
 /// Finds each copy, also one without any symbol, and keeps it loaded during its visit. Unless it
 /// `is_ready`, another thread may be loading or unloading it.
 void for_each_fortran_image(const std::function<void(const FortranImage&, bool is_ready)>& visit);
+
+/// While this lasts, a dlclose that has yet to reach the image's destructors waits before them,
+/// since they close the units. The image's constructors must have run.
+class DestructorsHeldBack {
+ public:
+  explicit DestructorsHeldBack(const FortranImage& image);
+  DestructorsHeldBack(const DestructorsHeldBack&) = delete;
+  DestructorsHeldBack& operator=(const DestructorsHeldBack&) = delete;
+  ~DestructorsHeldBack();
+
+ private:
+  const FortranImage& image_;
+  std::scoped_lock<std::mutex> lock_;
+  const std::uintptr_t* first_;
+};
 
 }  // namespace landfall

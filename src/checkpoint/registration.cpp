@@ -155,7 +155,7 @@ void Registration::joined(const Shares& sums) {
   identity_.commands = sums[0];
   identity_.input_hash = sums[2];
   if (has_all_ranks_) job_ = std::to_string(sums[1]);
-  if (can_restart_ || !checkpoint_dir_.empty()) keep_lines_whole();
+  if (can_restart_ || !checkpoint_dir_.empty()) prepare_output();
   tell(kJobJoinedRequest, {job_, std::to_string(sums[0])});
 }
 

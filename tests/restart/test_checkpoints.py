@@ -319,12 +319,14 @@ class Output(LaunchTest):
         self.assertNotIn("restart", self.succeeds(self.launch(
             "--max-restarts 1", SAVER, "handle_failed_write=clearerr", "save=1")))
 
-    def test_that_a_pipe_or_standard_error_has_refused_ends_the_attempt_too(self):
-        for how in "pipe", "stderr":
-            with self.subTest(how):
-                job = self.launch("--max-restarts 1", SAVER, "save=1#0",
-                                  f"handle_failed_write={how}#0", "save=2#0", "restore")
-                self.assertRegex(self.succeeds(job), "from step 1: .*an earlier write has failed")
+    def test_that_a_pipe_has_refused_ends_the_attempt_too(self):
+        job = self.launch("--max-restarts 1", SAVER, "save=1#0", "handle_failed_write=pipe#0",
+                          "save=2#0", "restore")
+        self.assertRegex(self.succeeds(job), "from step 1: .*an earlier write has failed")
+
+    def test_that_standard_error_has_refused_ends_nothing(self):
+        self.assertNotIn("restart", self.succeeds(self.launch(
+            "--max-restarts 1", SAVER, "handle_failed_write=stderr", "save=1")))
 
     def test_of_a_muted_stream_is_kept(self):
         job = self.launch("--max-restarts 1", SAVER, "buffer=history#0", "mute", "save=1#0",

@@ -1,0 +1,11 @@
+# A full `fmemopen` stream ended the attempt
+
+**Found by** a model that read the manual, which stated it as a limit.
+
+**How it showed.** A program had printed a label into too short an array, on purpose. Its checkpoint failed with "cannot flush a stream".
+
+**Cause.** Every C stream was flushed, though this kind holds no output.
+
+**Fix.** It is left alone. It is known by the function that writes it, since a stream from `fopencookie` has no descriptor either, and may lead to a file.
+
+**Test.** `restart.dropped.Cxx`.

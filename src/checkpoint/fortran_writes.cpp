@@ -1,0 +1,102 @@
+#include "checkpoint/fortran_writes.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <climits>
+#include <filesystem>
+
+#include "base/elf_object.hpp"
+
+namespace landfall {
+namespace {
+
+/// It takes no lock and no memory, since a signal handler may call write().
+struct Failure {
+  enum class State { unused, filling, filled };
+
+  std::atomic<State> state;
+  int error;
+  std::uint64_t device, inode;
+  std::array<char, PATH_MAX> path;
+
+  bool is_of(const struct stat& file) const {
+    return device == file.st_dev && inode == file.st_ino;
+  }
+};
+
+using Failures = std::array<Failure, 8>;
+
+Failures of_libgfortran;
+Failures of_mixed_objects;
+
+void note_failure(Failures& failures, int descriptor, int error) {
+  struct stat file {};
+  if (error == EINTR || error == EBADF || descriptor == STDERR_FILENO ||
+      ::fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode))
+    return;
+  for (Failure& each : failures) {
+    auto state = Failure::State::unused;
+    if (!each.state.compare_exchange_strong(state, Failure::State::filling)) {
+      if (state == Failure::State::filled && each.is_of(file)) return;
+      continue;
+    }
+    each.error = error;
+    each.device = file.st_dev;
+    each.inode = file.st_ino;
+    each.path = {};
+    std::array<char, 64> link{};
+    fmt::format_to(link.data(), "/proc/thread-self/fd/{}", descriptor);
+    std::ignore = ::readlink(link.data(), each.path.data(), each.path.size() - 1);
+    each.state = Failure::State::filled;
+    return;
+  }
+}
+
+template <Failures& Record>
+ssize_t watched_write(int descriptor, const void* bytes, std::size_t count) {
+  const ssize_t result = ::write(descriptor, bytes, count);
+  if (result >= 0) return result;
+  const int error = errno;
+  note_failure(Record, descriptor, error);
+  errno = error;
+  return result;
+}
+
+}  // namespace
+
+void watch_writes(const FortranImage& image) {
+  const bool is_alone =
+      std::filesystem::path(image.path).filename().native().starts_with("libgfortran");
+  const auto watcher = reinterpret_cast<std::uintptr_t>(
+      is_alone ? &watched_write<of_libgfortran> : &watched_write<of_mixed_objects>);
+  const ElfObject object(image.object);
+  object.for_each_import([&](const std::uintptr_t& word, std::string_view name, bool /*is_weak*/) {
+    if (name == "write" && word != watcher) object.overwrite(word, watcher);
+  });
+}
+
+std::optional<std::string> take_failed_write(std::span<const WrittenUnit> units) {
+  std::optional<std::string> loss;
+  for (Failures* failures : {&of_libgfortran, &of_mixed_objects}) {
+    for (Failure& each : *failures) {
+      if (each.state != Failure::State::filled) continue;
+      const auto has_it = [&](const WrittenUnit& unit) {
+        return unit.device == each.device && unit.inode == each.inode;
+      };
+      struct stat file {};
+      if (::stat(each.path.data(), &file) == 0 && each.is_of(file) &&
+          (failures == &of_libgfortran || std::ranges::any_of(units, has_it))) {
+        loss = fmt::format("cannot flush {}: an earlier write has failed ({})", each.path.data(),
+                           std::generic_category().message(each.error));
+      }
+      each.state = Failure::State::unused;
+    }
+  }
+  return loss;
+}
+
+}  // namespace landfall
