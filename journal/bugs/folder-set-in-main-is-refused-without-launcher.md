@@ -1,11 +1,13 @@
-# Without a launcher, an unnamed program that sets its folder itself cannot checkpoint beside a pipe
-
-**Open.** No fix has been tried.
+# Without a launcher, an unnamed program that set its folder itself could not checkpoint beside a pipe
 
 **Found by** an independent tester (a model).
 
-**How it shows.** It gets `mismatch`, and is told to take a name, though it reads nothing. 0.5.0 let it go on.
+**How it showed.** It got `mismatch`, and was told to take a name, though it read nothing. 0.5.0 let it go on.
 
-**Cause.** [The watch of its input](folder-set-in-main-refuses-checkpoints.md) begins only if a launcher's variable or the folder's is set before `main`.
+**Cause.** [The watch of its input](folder-set-in-main-refuses-checkpoints.md) began only if a launcher's variable or the folder's was set before `main`.
 
-**Test.** `known.folder-set-in-main-is-refused-without-launcher`.
+**Fix.** It always begins.
+
+**Cost.** A program without a name whose input is an open pipe takes one inotify instance, as rank 0 did already.
+
+**Test.** `restart.owners.Inputs`.

@@ -6,9 +6,9 @@
 
 **Cause.** Those records say nothing of a pipe, and that was reported like another input.
 
-**Fix.** The error now names the cause and gives the two steps that resume the run, as does `docs/disk.md`.
-To accept any input for such a record would give one member [another's state](member-resumes-from-other-input-under-mpirun.md) again. Only the user knows whose it is.
+**Fix.** Such a record is judged by the rule under which it was stored, and the restore says that it could not compare the input. The job's next checkpoint records it.
+The first fix only gave a better error, and so still stopped a run that queues itself.
 
-**Cost.** The unchanged line does not resume. It takes one command, and a name from then on.
+**Cost.** For that one restore, a member with other piped input gets the [stored one's state](member-resumes-from-other-input-under-mpirun.md), as it did in that release. A job that reads its pipe before it joins still needs a name, and the errors give both steps.
 
-**Test.** `restart.owners.Inputs`, which runs the line that the error prints.
+**Test.** `restart.owners.Inputs`.

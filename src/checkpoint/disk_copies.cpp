@@ -1,13 +1,36 @@
 #include "checkpoint/disk_copies.hpp"
 
 #include <fmt/format.h>
+#include <sodium.h>
 
 #include "base/format.hpp"
-#include "base/hash.hpp"
 #include "base/log.hpp"
 #include "checkpoint/exit_status.hpp"
 
 namespace landfall {
+namespace {
+
+/// For the sockets of this node's writer and its backup. Another user can see one node's, and must
+/// not be able to take the next one's first.
+std::array<std::uint64_t, 2> draw_addresses(const Job& job) {
+  std::array<std::uint64_t, 2> secret{};
+  ::randombytes_buf(secret.data(), sizeof secret);
+  job.world().allreduce(secret, Reduction::sum);
+  const int node = job.node();
+  std::array<std::uint64_t, 2> addresses{};
+  ::crypto_generichash(reinterpret_cast<unsigned char*>(addresses.data()), sizeof addresses,
+                       reinterpret_cast<const unsigned char*>(&node), sizeof node,
+                       reinterpret_cast<const unsigned char*>(secret.data()), sizeof secret);
+  return addresses;
+}
+
+bool may_pass(const WriterLine::Answer& answer) {
+  if (answer.kind != disk::kFailed || answer.values.size() < 2) return false;
+  const std::uint64_t error = disk::number_at(answer.values, 1);
+  return error == EIO || error == ESTALE || error == ETIMEDOUT;
+}
+
+}  // namespace
 
 using disk::fields_of;
 using disk::number_at;
@@ -28,6 +51,7 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
   }
   const Fields arguments = fields_of(registration.checkpoint_dir(), registration.name(),
                                      registration.id(), job.node(), job.nodes(), local_ranks);
+  const auto addresses = draw_addresses(job);
   const auto or_give_up = [&](const auto& work) {
     try {
       work();
@@ -37,8 +61,9 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
     job.world().barrier();
   };
   or_give_up([&] {
-    line_.emplace(job, memory.file(), hash_of(registration.id(), job.node()), arguments,
-                  is_first_on_node_, disk::patience_of(settings_));
+    line_.emplace(job, memory.file(), addresses[0], arguments, is_first_on_node_,
+                  disk::patience_of(settings_));
+    if (registration.has_launcher()) line_->add_backup(addresses[1]);
   });
   or_give_up([&] {
     if (!is_first_on_node_) line_->connect();
@@ -71,17 +96,25 @@ void DiskCopies::open(Purpose purpose) {
     if (is_checked_) return;
     // The disk was full or slow when the job began.
     awaits_claim_ = on_any_rank(job_.rank() == 0 && line_->owes_answer());
+    if (view_ == disk::kNoViewYet) share_view();
     if (on_any_rank(job_.rank() == 0 && line_->status().has_claim)) check_nodes(false);
     return;
   }
   // Node 0 may be a spare.
   view_ = job_.world().allreduce(holder_.numbers().folder_view, Reduction::max);
+  if (purpose == Purpose::save) view_ = disk::kNoViewYet;
   bool is_claimed = false;
   together_([&] { is_claimed = job_.rank() == 0 && claim(purpose); });
   awaits_claim_ = on_any_rank(job_.rank() == 0 && line_->owes_answer());
-  holder_.note_folder(job_.world().allreduce(view_, Reduction::max));
+  share_view();
   if (on_any_rank(is_claimed)) check_nodes(purpose != Purpose::resume_from_memory);
   is_open_ = true;
+}
+
+void DiskCopies::share_view() {
+  const std::uint64_t answered = job_.world().allreduce(line_->view(), Reduction::max);
+  if (answered != 0) view_ = answered;
+  holder_.note_folder(view_);
 }
 
 void DiskCopies::check_nodes(bool may_refuse) {
@@ -109,6 +142,7 @@ void DiskCopies::check_nodes(bool may_refuse) {
 }
 
 bool DiskCopies::claim(Purpose purpose) {
+  if (purpose != Purpose::resume_from_memory) input_.require_knowable();
   const disk::Identity self = registration_.identity();
   const LauncherNumbers numbers = holder_.numbers();
   // Only a job that needs the disk's checkpoint has to wait for a disk that stalls.
@@ -129,9 +163,10 @@ bool DiskCopies::claim(Purpose purpose) {
   }
   if (answer.kind.empty() && purpose == Purpose::load)
     give_up(describe_stall(patience) + " (--startup-timeout)");
-  if (answer.kind == disk::kAnswer) view_ = number_at(answer.values, 1);
   if (answer.kind.empty() || answer.kind == disk::kAnswer) return answer.is_yes();
-  if (purpose == Purpose::resume_from_memory) {  // An error would lose what is in memory.
+  if (purpose == Purpose::load && may_pass(answer)) give_up(answer.values[0]);
+  // An error would lose what is in memory, or end a job over a disk that may recover.
+  if (purpose == Purpose::resume_from_memory || may_pass(answer)) {
     log_line("checkpoints cannot go to disk: {}", answer.values.at(0));
     return false;
   }

@@ -48,6 +48,8 @@ class DiskCopies {
  private:
   bool on_any_rank(bool holds) const;
   bool claim(Purpose purpose);
+  /// Tells all launchers how node 0 has found the folder.
+  void share_view();
   /// Whether every node sees node 0's claim, and may write there. A job that has a checkpoint in
   /// memory is only told if not, since an error would lose that.
   void check_nodes(bool may_refuse);
@@ -77,7 +79,7 @@ class DiskCopies {
   bool is_checked_ = false;    ///< Whether check_nodes() has had its answer.
   bool awaits_claim_ = false;  ///< Node 0's writer has not answered kOpen.
   bool is_stalled_ = false;    ///< This rank has given up waiting for its writer.
-  std::uint64_t view_ = 0;     ///< As in Tenancy, on rank 0.
+  std::uint64_t view_ = 0;     ///< As in Tenancy.
   /// Holds a piece that was loaded, or one that two later checkpoints have overtaken on its way to
   /// the disk.
   Area aside_;

@@ -92,10 +92,8 @@ class StreamWatch {
  public:
   StreamWatch() noexcept : type_(input_type()) {
     is_stream_ = (type_ == S_IFIFO || type_ == S_IFSOCK) && is_first_rank();
-    // A launcher gives rank 0 a pipe unasked, and the program may yet name a folder itself.
-    const bool may_use_disk = launched_rank() || environment_value("LANDFALL_CHECKPOINT_DIR");
-    if (!is_stream_ || !may_use_disk || environment_value("LANDFALL_JOB") || !precedes_main())
-      return;
+    // Also without LANDFALL_CHECKPOINT_DIR, which the program may yet set itself.
+    if (!is_stream_ || environment_value("LANDFALL_JOB") || !precedes_main()) return;
     is_stream_ = !is_empty_and_ended();
     if (!is_stream_) return;
     events_ = ::inotify_init1(IN_NONBLOCK | IN_CLOEXEC);

@@ -12,6 +12,10 @@ bool PipedInput::matches(const InputMark& stored) {
   return has_matched_;
 }
 
+void PipedInput::require_knowable() const {
+  if (!holder_.fed_input(input_pipe())) registration_.require_identity();
+}
+
 void PipedInput::update(bool is_restart) {
   if (!registration_.name().empty() || registration_.socket() < 0) return;
   // Bytes that nobody reads, such as keys pressed under ssh, must not be asked of the next run.

@@ -14,6 +14,8 @@ class PipedInput {
 
   /// On rank 0. Whether the input is the one that a stored checkpoint had.
   bool matches(const InputMark& stored);
+  /// On rank 0. Throws what require_known() is sure to, so that such a job leaves no claim.
+  void require_knowable() const;
   /// The job's state comes from the disk.
   void note_load() { has_loaded_ = true; }
   /// Collective, before a checkpoint is written. `is_restart` says that an earlier attempt made it.

@@ -163,7 +163,7 @@ void Registration::require_identity() const {
   if (!name_.empty() || checkpoint_dir_.empty() || !has_read_unknown_input()) return;
   const std::string reason =
       "may have read standard input from a pipe that Landfall could not look at first, so a later "
-      "run could not tell whose checkpoints these are. Name the job, as in: mpirun -x "
+      "run could not tell whether it has the same standard input. Name the job, as in: mpirun -x "
       "LANDFALL_JOB=sea ./model, or: env LANDFALL_JOB=sea ./model";
   if (can_restart_) tell(kFolderRefusedRequest, {reason});
   throw Error(Code::mismatch, reason);

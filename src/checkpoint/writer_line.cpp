@@ -42,7 +42,7 @@ bool has_hung_up(const Fd& socket) {
 }  // namespace
 
 WriterLine::WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields arguments,
-                       bool is_first, Duration patience)
+                       bool is_first, Duration patience, const Fd* watched)
     : job_(job),
       rank_(job.rank()),
       node_(job.node()),
@@ -50,12 +50,14 @@ WriterLine::WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields
       address_(address),
       arguments_(std::move(arguments)),
       is_first_(is_first),
-      patience_(patience + 1s) {  // The writer gives up first, and says why.
+      patience_(patience + 1s),  // The writer gives up first, and says why.
+      watched_(watched) {
   if (is_first_) {
     listener_ = listen_locally(LocalName(address_));
     connect();  // A writer without a line would never learn of the job's end.
-    start_writer(false);
+    start_writer(disk::kFirstWriter);
   }
+  if (watched_ != nullptr) return;
   OpenLines& lines = open_lines();
   const std::scoped_lock lock(lines.mutex);
   if (lines.process.exchange(::getpid()) != ::getpid()) lines.all.clear();
@@ -83,10 +85,22 @@ void WriterLine::handle_exit() try {
   // The writer learns of this end as of a kill.
 }
 
-void WriterLine::start_writer(bool is_replacement) {
+void WriterLine::add_backup(std::uint64_t address) {
+  const std::scoped_lock lock(mutex_);
+  backup_ = std::make_unique<WriterLine>(job_, memory_, address, arguments_, is_first_, patience_,
+                                         &listener_);
+}
+
+void WriterLine::start_writer(disk::WriterRole role) {
+  std::vector<int> sockets{listener_.get()};
+  if (watched_ != nullptr) {
+    if (!*watched_) return;  // The node's first rank has it.
+    sockets.push_back(watched_->get());
+    role = disk::kBackup;
+  }
   Fields arguments = arguments_;
-  arguments.emplace_back(is_replacement ? "1" : "0");
-  start_helper(disk::kWriterName, arguments, {listener_.get()});
+  arguments.push_back(disk::field_of(role));
+  start_helper(disk::kWriterName, arguments, sockets);
 }
 
 std::optional<pid_t> WriterLine::find_writer() const {
@@ -108,7 +122,8 @@ void WriterLine::connect() {
   if (errno != EPIPE && errno != ECONNRESET) checked(-errno, action);
   if (const Fd process = own_pidfd())
     send_parcel(fresh, pack({disk::kProcess}), {process.get()}, deadline);
-  socket_ = std::move(fresh);
+  const bool is_new = !std::exchange(socket_, std::move(fresh));
+  if (is_new && backup_) backup_->connect();
   for (Letter& letter : letters_) letter.sent = 0;
 }
 
@@ -124,10 +139,12 @@ bool WriterLine::catch_up() {
     ++losses_;
     try {
       if (is_cut) connect();
-      if (listener_ && !find_writer()) start_writer(true);
+      if (listener_ && !find_writer()) start_writer(disk::kReplacement);
     } catch (const Error& failure) {
       if (!std::exchange(has_told_of_loss_, true))
-        log_line("checkpoints cannot go to disk: {}", failure.what());
+        log_line("{}: {}",
+                 watched_ != nullptr ? "a writer has no backup" : "checkpoints cannot go to disk",
+                 failure.what());
       return false;
     }
   }
@@ -167,9 +184,12 @@ void WriterLine::handle(Fields message, Fd attached) {
              each.packets[0].first[1] == message[1];
     });
     if (asked == letters_.end()) return;
+    if (asked->topic == disk::kOpen && kind == disk::kRefused) view_ = disk::kViewWasRefused;
     if (asked->topic == disk::kOpen && kind == disk::kAnswer) {
+      view_ = disk::number_at(message, 3);
       // A later writer resumes the job, and must not take the folder as a new job would.
       asked->packets[0].first.at(2) = "1";
+      if (backup_) backup_->post({asked->topic, 0, asked->packets});
     } else {
       letters_.erase(asked);
     }
@@ -182,6 +202,7 @@ void WriterLine::post(Letter letter) {
   std::erase_if(letters_, [&](const Letter& each) {
     return each.topic == letter.topic && each.sequence == letter.sequence;
   });
+  if (backup_ && letter.topic != kQuestion) backup_->post(letter);
   letters_.push_back(std::move(letter));
   catch_up();
 }
@@ -211,6 +232,7 @@ void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
 
 void WriterLine::keep_only(std::uint64_t sequence) {
   const std::scoped_lock lock(mutex_);
+  if (backup_) backup_->keep_only(sequence);
   std::erase_if(letters_, [&](const Letter& each) {
     return each.topic == disk::kStored && each.sequence != sequence;
   });
@@ -292,6 +314,12 @@ void WriterLine::end(bool is_finished) noexcept {
   } catch (const std::bad_alloc&) {
     // The run can then be resumed, as if this rank had been killed.
   }
+  hang_up();
+}
+
+void WriterLine::hang_up() {
+  if (backup_) backup_->hang_up();
+  ::shutdown(socket_.get(), SHUT_WR);  // A forked child may have it too.
   letters_.clear();
   listener_ = Fd();
   socket_ = Fd();

@@ -24,13 +24,16 @@ class WriterLine {
   /// So many writers may be lost in one wait.
   static constexpr std::uint64_t kMostLosses = 3;
 
-  /// `arguments` are the writer's. The node's first rank starts it.
+  /// `arguments` are the writer's. The node's first rank starts it. With `watched`, which is
+  /// another writer's socket, it is that one's backup.
   WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields arguments, bool is_first,
-             Duration patience);
+             Duration patience, const Fd* watched = nullptr);
   WriterLine(const WriterLine&) = delete;
   WriterLine& operator=(const WriterLine&) = delete;
   ~WriterLine();
 
+  /// Before anything else. All but questions then go to a backup too.
+  void add_backup(std::uint64_t address);
   /// For the other ranks, once the node's first has made its line.
   void connect();
   /// exit() then waits like end(). Without our launcher, nobody else would kill a paused writer.
@@ -47,6 +50,8 @@ class WriterLine {
   /// Only the node's first rank is told any.
   disk::Drain::Status status();
   bool owes_answer();
+  /// From the answer to kOpen, however late that has come. 0 until then.
+  std::uint64_t view() const { return view_; }
   /// How often a writer was found gone.
   std::uint64_t losses() const { return losses_; }
 
@@ -69,13 +74,14 @@ class WriterLine {
 
   /// For a program that exits without leaving, as most do after an error.
   [[gnu::destructor]] static void handle_exit();
-  void start_writer(bool is_replacement);
+  void start_writer(disk::WriterRole role);
   /// 0 if it is outside our PID namespace.
   std::optional<pid_t> find_writer() const;
   void post(Letter letter);
   /// Reads, replaces a lost writer, and sends. Returns whether everything has been sent.
   bool catch_up();
   void read();
+  void hang_up();
   void handle(Fields message, Fd attached);
   /// `is_done` is given the result of catch_up().
   bool await(Duration patience, const std::function<bool(bool)>& is_done);
@@ -88,10 +94,13 @@ class WriterLine {
   Fields arguments_;
   bool is_first_;
   Duration patience_;
+  const Fd* watched_;
   std::atomic<bool> ends_at_exit_ = false;
   std::recursive_mutex mutex_;  ///< Any thread may call exit().
   Fd listener_;                 ///< Every rank holds it, so no other user can take its name.
   Fd socket_;
+  std::unique_ptr<WriterLine> backup_;
+  std::uint64_t view_ = 0;
   std::vector<Letter> letters_;
   std::uint64_t serial_ = 0;
   Answer answer_;  ///< To the question with that number.

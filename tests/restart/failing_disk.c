@@ -5,6 +5,9 @@
    small                      $DISK holds $DISK_BYTES. More makes the folder "overflowed".
    lockless                   Locks do nothing.
    unremovable, unrenamable   Removals wait, or renames fail.
+   slow_rename                Renames make the folder "renaming", and wait.
+   unlistable                 Listings wait.
+   unopenable                 No file can be opened for reading.
    stale, stuck               The first checkpoint cannot be removed, or not renamed.
    unreadable[_once]          Reads of pieces fail.
    unsyncable_records         Syncs of a folder that has a record fail.
@@ -99,6 +102,7 @@ ssize_t pread(int fd, void* bytes, size_t count, off_t offset) {
 }
 
 int open(const char* path, int flags, ...) {
+  if ((flags & O_ACCMODE) == O_RDONLY && is("unopenable")) return fail_with(EIO);
   if ((flags & O_CREAT) == 0 && (flags & O_TMPFILE) != O_TMPFILE)
     return openat(AT_FDCWD, path, flags);
   va_list rest;
@@ -128,6 +132,9 @@ int fsync(int fd) {
 }
 
 struct dirent* readdir(DIR* folder) {
+  const int error = errno;
+  while (is("unlistable")) usleep(10000);
+  errno = error;
   for (;;) {
     struct dirent* entry = (struct dirent*)readdir64(folder);
     if (entry == NULL ||
@@ -139,6 +146,7 @@ struct dirent* readdir(DIR* folder) {
 
 /* With "unrenamable", a rename finds no room, as where a file system copies on write. */
 int rename(const char* from, const char* to) {
+  for (; is("slow_rename"); usleep(10000)) mkdirat(AT_FDCWD, "renaming", 0777);
   if (is("stuck") && strstr(to, "tmp-checkpoint-000001-000001") != NULL) return fail_with(EPERM);
   if (!is("unrenamable")) return renameat(AT_FDCWD, from, AT_FDCWD, to);
   errno = ENOSPC;

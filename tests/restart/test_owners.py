@@ -70,7 +70,7 @@ class Inputs(InputTest):
         job = self.start_reader(f"{LANDFALL} run --max-restarts 3 sh -c 'echo 1 | {READER} before'")
         self.assert_mismatch(job, "restore: .*LANDFALL_JOB=sea")
         self.assertNotIn("restart 1", job.text)
-        self.assertEqual(self.listing(), [])
+        self.assertFalse(self.dir.exists())
         for restored in (-1, 1):
             job = self.start_reader(f"echo 1 | {READER} before", LANDFALL_JOB="sea")
             self.assertIn(f"restored {restored}", self.succeeds(job))
@@ -95,16 +95,35 @@ class Inputs(InputTest):
         self.succeeds(self.start_on_open_pipe("never"))
         self.assertIn("restored 0", self.succeeds(self.start_reader(f"{READER} never")))
 
-    def test_a_stored_run_of_unknown_input_is_given_the_line_that_resumes_it(self):
-        self.dir = self.dir.with_name("my runs")
-        line = f"echo 1 | {READER} after"
+    def test_also_for_one_that_sets_its_folder_itself_and_has_no_launcher(self):
+        job = self.start(READER, "never", stdin=subprocess.PIPE, env={"OWN_FOLDER": str(self.dir)})
+        with job.process.stdin:
+            self.succeeds(job)
+
+    def store_without_input(self, line):
         self.succeeds(self.start_reader(line))
         drop_input_hash(self.newest() / "record")
+
+    def test_a_stored_run_of_unknown_input_resumes_and_is_known_by_it_from_then_on(self):
+        self.store_without_input(f"echo 1 | {READER} after")
+        self.assertRegex(self.succeeds(self.start_reader(f"echo 1 | {READER} after")),
+                         "(?s)an earlier release.*restored 1")
+        self.assert_mismatch(self.start_reader(f"echo 2 | {READER} after"), "the same standard")
+        self.assertNotIn("release", self.succeeds(self.start_reader(f"echo 1 | {READER} after")))
+
+    def test_one_that_now_needs_a_name_is_given_the_line_that_resumes_it(self):
+        self.dir = self.dir.with_name("my runs")
+        self.store_without_input(f": | {READER} before")
+        line = f"echo 1 | LANDFALL_JOB=sea {READER} before"
         job = self.start_reader(line)
-        self.assert_mismatch(job, "an earlier release")
-        words, name = re.search(r"run `landfall (.*)`.*LANDFALL_JOB=(\w+)", job.text).groups()
+        self.assert_mismatch(job, "has not finished")
+        words = re.search("run `landfall (.*)`", job.text)[1]
         self.succeeds(self.start("sh", "-c", f"{LANDFALL} {words}"))
-        self.assertIn("restored 1", self.succeeds(self.start_reader(line, LANDFALL_JOB=name)))
+        self.assertIn("restored 0", self.succeeds(self.start_reader(line)))
+
+    def test_one_that_is_told_to_take_a_name_leaves_no_claim(self):
+        self.assert_mismatch(self.start_reader(f"echo 1 | {READER} before"), "LANDFALL_JOB=sea")
+        self.assertEqual(list(self.dir.glob("*/*")), [])
 
 
 class FedInputs(InputTest):
@@ -189,6 +208,15 @@ class Copies(DiskTest):
     def test_so_is_one_over_another_run_of_its_name(self):
         self.mix("save=1 unfinished", "save=5 save=6 unfinished", "sea")
         self.assert_refuses("the files of two runs")
+
+    def test_also_once_that_runs_first_claim_is_gone(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        backup = self.dir.rename(self.dir.with_name("backup"))
+        for step in (5, 6, 7):
+            self.run_saver("--nodes 2", f"save={step} unfinished")
+        shutil.copytree(backup, self.dir, dirs_exist_ok=True)
+        self.assert_refuses("the files of two runs")
+        self.listing(1)
 
     def test_a_checkpoint_without_its_claim_does_not_outrank_later_ones(self):
         for step in (1, 2, 3):

@@ -189,6 +189,8 @@ void Desk::dismiss() {
 void Desk::exit(int status) {
   const std::scoped_lock lock(mutex_);
   for (const Line& line : lines_) send_packet(line.socket.get(), pack({kFarewell}));
+  // Otherwise the backup has pieces that this writer has lacked.
+  if (std::ssize(lines_) >= local_ranks_) ::shutdown(listener_.get(), SHUT_RDWR);
   ::_exit(status);
 }
 

@@ -40,6 +40,16 @@ Identity owner_of(const Key& key, const Record& record, const Claims& claims) {
   return record.owner;
 }
 
+/// Each claim lists all runs that had the folder before it.
+bool is_of_own_past(const Key& key, const Claims& claims) {
+  const auto found = claims.find(key.claim);
+  if (found == claims.end()) return true;
+  const std::uint64_t run = found->second.run_or_id();
+  const Claim& newest = claims.begin()->second;
+  return found->second.id == key.id &&
+         (run == newest.run_or_id() || newest.superseded.contains(run));
+}
+
 }  // namespace
 
 std::string describe_difference(const Identity& theirs, const Identity& mine) {
@@ -47,8 +57,11 @@ std::string describe_difference(const Identity& theirs, const Identity& mine) {
     return fmt::format("had {} ranks, and this one has {}", theirs.ranks, mine.ranks);
   if (theirs.name != mine.name) return "was " + name_job(theirs.name);
   const bool has_only_path = !theirs.input_hash && !theirs.input.empty();
-  const std::optional<Trait> trait = find_difference(
-      traits_of(theirs, has_only_path), traits_of(mine, has_only_path), !mine.name.empty());
+  JobTraits maker = traits_of(theirs, has_only_path);
+  // A stored run must resume, and this is the rule under which it was stored.
+  if (!theirs.input_hash && !has_only_path) maker.input.clear();
+  const std::optional<Trait> trait =
+      find_difference(maker, traits_of(mine, has_only_path), !mine.name.empty());
   if (!trait) return "";
   if (trait == Trait::program) return fmt::format("ran the program '{}'", theirs.program);
   if (trait == Trait::commands)
@@ -66,10 +79,7 @@ std::optional<Identity> find_owner(const Folder& folder) {
     if (!record) continue;
     const Identity owner = owner_of(key, *record, claims);
     if (!newest) newest = owner;
-    const auto claim = claims.find(key.claim);
-    if (describe_difference(owner, *newest).empty() &&
-        (claim == claims.end() || claim->second.id == key.id))
-      continue;
+    if (describe_difference(owner, *newest).empty() && is_of_own_past(key, claims)) continue;
     throw MixedFolder(fmt::format(
         "{} holds the files of two runs, as after a copy into a used folder. Copy into an empty "
         "one, or move away one run's, such as {} of '{:.60}'",

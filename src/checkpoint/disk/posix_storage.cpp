@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -156,10 +158,24 @@ void PosixStorage::overwrite(const Path& file, Bytes bytes) {
   run("write", file, [&] { return write_all(fd.get(), bytes, false); });
 }
 
+void PosixStorage::drop_cached_listing(const Path& folder) {
+  struct stat status {};
+  if (::stat(folder.c_str(), &status) != 0) return;
+  if (struct statfs system{}; status.st_dev != listed_device_) {
+    if (::statfs(folder.c_str(), &system) != 0) return;
+    listed_device_ = status.st_dev;
+    is_fuse_ = system.f_type == FUSE_SUPER_MAGIC;
+  }
+  // Any change will do, and this one needs no room.
+  constexpr std::array<timespec, 2> kAccessedNow{{{0, UTIME_NOW}, {0, UTIME_OMIT}}};
+  if (is_fuse_) ::utimensat(AT_FDCWD, folder.c_str(), kAccessedNow.data(), 0);
+}
+
 std::vector<std::string> PosixStorage::list(const Path& folder) {
   std::vector<std::string> names;
   run_read("list", folder, [&] {
     names.clear();
+    drop_cached_listing(folder);
     std::error_code error;
     for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
          entry.increment(error)) {

@@ -41,9 +41,14 @@ class PosixStorage final : public Storage {
   /// The same for a call that changes nothing, which is tried again after EIO or ESTALE.
   template <class Call>
   auto run_read(const char* action, const Path& path, Call call);
+  /// sshfs and its kin would repeat a listing for many seconds. NFS and Lustre ask their server
+  /// anyway, and a change to the folder would slow their other clients.
+  void drop_cached_listing(const Path& folder);
   Fd open_as(const Path& path, int flags);
 
   std::atomic<std::uint64_t> activity_ = 0;
+  std::optional<dev_t> listed_device_;
+  bool is_fuse_ = false;  ///< Of that device.
   Fd locked_;
   std::unique_ptr<Buffers> buffers_;
 };

@@ -86,7 +86,10 @@ bool Tenancy::displace() {
       continue;
     if (name == own_mark()) continue;
     try {
-      folder_.storage().rename(last / name, last / own_mark());
+      if (name != pending_mark()) folder_.storage().rename(last / name, last / pending_mark());
+      // A restart takes the final mark for proof that no other job has come in between.
+      give_way_to_news();
+      folder_.storage().rename(last / pending_mark(), last / own_mark());
     } catch (const DiskError& error) {
       if (error.number != ENOENT) throw;
       return false;  // Another job has just renamed it. The next call tries again.
@@ -112,6 +115,8 @@ std::string Tenancy::own_mark() const {
   return fmt::format("{}{:016x}", kTakenPrefix, claim_.run_or_id());
 }
 
+std::string Tenancy::pending_mark() const { return own_mark() + "-pending"; }
+
 std::set<std::uint64_t> Tenancy::past_runs() const {
   std::set<std::uint64_t> runs;
   for (const std::uint64_t number : folder_.claims()) {
@@ -125,7 +130,8 @@ std::set<std::uint64_t> Tenancy::past_runs() const {
 
 bool Tenancy::is_superseded(std::uint64_t newest, Right right) const {
   if (newest == 0) return false;
-  const std::optional<std::string> mark = folder_.taken_mark(newest);
+  std::optional<std::string> mark = folder_.taken_mark(newest);
+  if (mark == pending_mark()) mark.reset();
   const std::optional<Claim> last = read(newest);
   if (mark ? *mark == own_mark() : last && last->run_or_id() == claim_.run_or_id()) return false;
   if (past_runs().contains(claim_.run_or_id())) return true;
@@ -134,6 +140,10 @@ bool Tenancy::is_superseded(std::uint64_t newest, Right right) const {
 }
 
 void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patience) {
+  // Jobs come in the order in which they first see the folder, so this one is as new as any.
+  if (right == Right::resume && view_ == kNoViewYet && !past_runs().contains(claim_.run_or_id()) &&
+      !folder_.taken_mark(newest).value_or("").starts_with(own_mark()))
+    right = Right::none;
   if (is_superseded(newest, right)) throw Superseded(folder_);
   const Claim last = read(newest).value_or(Claim{.owner = {}, .host = "some machine", .boot = {}});
   const bool is_same_run = claim_.run != 0 && last.run == claim_.run;
@@ -195,11 +205,17 @@ void Tenancy::check_neighbours() const {
     if (other.path() == folder_.path() || other.has_reached_end() || !other.has_sealed()) continue;
     const bool has_left = other.has_left();
     if (has_left && may_rerun_) continue;
+    std::string remedy;
+    if (has_left) {
+      remedy = ", or set LANDFALL_RERUN=on if that job is skipped on purpose";
+    } else if (other.job_name().empty()) {
+      remedy = fmt::format(". If they are one job, run `landfall checkpoints {} --resume-as {}`",
+                           quote_for_shell(folder_.root()), folder_.job_name());
+    }
     throw Refusal(fmt::format(
         "{} belongs to another job: {} has not finished, and this is {}. Give each job its own "
         "folder{}",
-        folder_.root().string(), name_job(other.job_name()), name_job(folder_.job_name()),
-        has_left ? ", or set LANDFALL_RERUN=on if that job is skipped on purpose" : ""));
+        folder_.root().string(), name_job(other.job_name()), name_job(folder_.job_name()), remedy));
   }
 }
 
@@ -216,7 +232,7 @@ void Tenancy::check_owner(Right right, const Claim* earlier) {
   const InputMark input = newest ? newest->second.input : InputMark{};
   const bool has_mark = input != InputMark{};
   // The launchers have then found that it is the same job.
-  const bool is_known = right == Right::resume && (earlier != nullptr || view_ != 0);
+  const bool is_known = right == Right::resume && (earlier != nullptr || view_ > kViewWasRefused);
   // Paths tell the members of a run apart only on one machine, since a spare may have others.
   const bool keeps_paths = earlier != nullptr &&
                            (earlier->launcher != claim_.launcher || earlier->paths == claim_.paths);
@@ -226,13 +242,6 @@ void Tenancy::check_owner(Right right, const Claim* earlier) {
   }
   if (is_known || has_mark) mine.input_hash = owner.input_hash;
   const std::string difference = describe_difference(owner, mine);
-  if (difference == kOtherInput && !owner.input_hash) {
-    throw Refusal(fmt::format(
-        "an earlier release made its checkpoints, and did not record their standard input. If they "
-        "are this job's, run `landfall checkpoints {} --resume-as sea`, and start it with "
-        "LANDFALL_JOB=sea",
-        quote_for_shell(folder_.root())));
-  }
   if (!difference.empty()) throw Refusal(explain(difference));
   if (has_mark && !is_known) {
     // The next member of a script reads on in the same pipe, from where the last has stopped.
@@ -276,7 +285,12 @@ bool Tenancy::publish(std::uint64_t number) {
   } catch (const DiskError&) {
     // NFS may also report an error for a rename that it has done.
     if (newest_number() < number) throw;
-    storage.remove(draft);
+    try {
+      storage.remove(draft);
+    } catch (const DiskError& error) {
+      // A shared file system keeps the locked lease under another name, as long as it is open.
+      if (error.number != ENOTEMPTY) throw;
+    }
   }
   const Path newest = folder_.path_of_claim(newest_number()) / kOwnerFile;
   return read_claim(storage, newest).id == claim_.id;

@@ -6,6 +6,10 @@ namespace landfall::disk {
 
 inline constexpr Duration kLeasePeriod = std::chrono::milliseconds(250);
 
+// In place of a view. They are less than any hash, so the greatest that a launcher has tells most.
+inline constexpr std::uint64_t kNoViewYet = 1;
+inline constexpr std::uint64_t kViewWasRefused = 2;
+
 struct Superseded : Refusal {
   explicit Superseded(const Folder& folder)
       : Refusal("a later job has taken over " + folder.path().string()) {}
@@ -80,6 +84,8 @@ class Tenancy {
   std::set<std::uint64_t> past_runs() const;
   /// What displace() renames to.
   std::string own_mark() const;
+  /// The same, until it has seen that the last job has added nothing.
+  std::string pending_mark() const;
   std::string finished_suffix() const;
   Key find_newest_sealed() const;
   std::uint64_t view_of(std::uint64_t newest) const;

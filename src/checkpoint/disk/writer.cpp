@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/prctl.h>
 
 #include <climits>
 #include <csignal>
@@ -18,6 +19,7 @@
 #include "base/waiting.hpp"
 #include "checkpoint/disk/desk.hpp"
 #include "checkpoint/disk/finished_mark.hpp"
+#include "checkpoint/disk/owners.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "settings/settings.hpp"
@@ -67,11 +69,13 @@ void start_thread(std::function<void()> work) {
   }).detach();
 }
 
+void name_process(std::string_view name) { ::prctl(PR_SET_NAME, std::string(name).c_str()); }
+
 class Writer {
  public:
   explicit Writer(const Fields& arguments)
       : node_(static_cast<int>(number_at(arguments, kNodeArgument))),
-        is_replacement_(number_at(arguments, kReplacesArgument) != 0),
+        is_replacement_(number_at(arguments, kRoleArgument) == kReplacement),
         desk_(Fd(kWriterListenerFd), static_cast<int>(number_at(arguments, kLocalRanksArgument))),
         folder_(storage_, arguments[kRootArgument], arguments[kNameArgument]),
         tenancy_(folder_, describe_machine(number_at(arguments, kIdArgument))),
@@ -81,6 +85,28 @@ class Writer {
     if (is_replacement_)
       log_line("the writer of checkpoints on node {} is gone; starting another", node_);
     start_thread([this] { work(); });
+    listen();
+  }
+
+  /// Touches no disk, unless the ranks end and leave their writer's work undone.
+  [[noreturn]] void run_as_backup() {
+    do {
+      desk_.listen(1h);
+    } while (!desk_.ending().is_complete);
+    const auto exit_if_needless = [&] {
+      pollfd shutdown{kWatchedListenerFd, POLLRDHUP, 0};
+      if (::poll(&shutdown, 1, 0) > 0 || desk_.orders().held.empty()) ::_exit(0);
+    };
+    exit_if_needless();
+    name_process(kWriterName);  // The launcher waits for those.
+    checked(TEMP_FAILURE_RETRY(::lockf(kWatchedListenerFd, F_LOCK, 0)), "wait for the writer");
+    exit_if_needless();
+    start_thread([this] { take_over(); });
+    listen();
+  }
+
+ private:
+  [[noreturn]] void listen() {
     // Counting ticks leaves out the time for which this process is suspended.
     for (;; watch_disk()) {
       for (const Time tick = clock_now() + kTick; clock_now() < tick;)
@@ -88,7 +114,6 @@ class Writer {
     }
   }
 
- private:
   void watch_disk() {
     const std::uint64_t activity = storage_.activity();
     if (std::exchange(activity_, activity) != activity || activity % 2 == 0) {
@@ -125,7 +150,9 @@ class Writer {
         const Desk::Ending ending = desk_.ending();
         if (std::exchange(closed_at, ending.news) != ending.news) drain_.close();
         if (ending.is_complete) {
-          if (node_ == 0) release(ending.is_finished && !was_told_to_end());
+          // If a rank is missing, the backup still needs the folder.
+          if (node_ == 0 && desk_.has_all_ranks())
+            release(ending.is_finished && !was_told_to_end());
           desk_.exit(0);
         }
         if (const Desk::Ending now = desk_.ending(); !now.is_complete && now.news == ending.news)
@@ -133,6 +160,16 @@ class Writer {
         pause.reset();
       }
     }
+  }
+
+  void take_over() {
+    std::optional<Desk::Request> last_open;
+    while (auto request = desk_.await(Duration())) last_open = std::move(request);
+    if (last_open) serve(*last_open);
+    keep_lease();
+    drain_.close();
+    if (node_ == 0) release(false);
+    desk_.exit(0);
   }
 
   void release(bool is_finished) {
@@ -180,7 +217,8 @@ class Writer {
     } catch (const Refusal& refusal) {
       desk_.answer(request, kRefused, {refusal.what()});
     } catch (const DiskError& error) {
-      desk_.answer(request, error.is_damage() ? kDamaged : kFailed, {error.what()});
+      desk_.answer(request, error.is_damage() ? kDamaged : kFailed,
+                   fields_of(error.what(), error.number));
     }
   }
 
@@ -257,6 +295,15 @@ class Writer {
       throw Refusal(fmt::format("{} belongs to a job of {} ranks", folder_.path_of(key).string(),
                                 record.owner.ranks));
     }
+    // A job that was paused may have made its first checkpoint while this one claimed the folder.
+    const Identity& mine = tenancy_.claim().owner;
+    const Identity owner = find_owner(folder_).value_or(mine);
+    if (const std::string difference = describe_difference(owner, mine); !difference.empty()) {
+      throw Refusal(fmt::format("{} belongs to another job, which {:.160}",
+                                folder_.path_of(key).string(), difference));
+    }
+    if (mine.name.empty() && !owner.input_hash && owner.input.empty() && mine.input_hash != 0)
+      log_line("an earlier release made the checkpoint, and did not record its standard input");
     return fields_of(damaged, key.claim, key.sequence, key.id, record.step);
   }
 
@@ -291,6 +338,9 @@ int run_writer(int argc, char** argv) {
   ::sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
   raise_descriptor_limit();
+  const Fields arguments(argv, argv + argc);
+  const bool is_backup = number_at(arguments, kRoleArgument) == kBackup;
+  if (is_backup) name_process(kBackupName);
   // mpirun kills a rank's whole process group. In a session of its own, Linux might give the writer
   // as much processor time as all ranks together.
   ::setpgid(0, 0);
@@ -307,7 +357,9 @@ int run_writer(int argc, char** argv) {
   // The rank waits for the parent, and must then find the lock taken.
   ::close(started[1]);
   if (char none = 0; child != 0) ::_exit(static_cast<int>(::read(started[0], &none, 1)));
-  Writer({argv, argv + argc}).run();
+  Writer writer(arguments);
+  if (is_backup) writer.run_as_backup();
+  writer.run();
 }
 
 }  // namespace

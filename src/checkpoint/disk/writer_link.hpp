@@ -15,6 +15,14 @@ inline constexpr std::string_view kWriterName = "landfall-writer";
 /// The socket on which it accepts its ranks. It holds a POSIX lock on it, so there is only one.
 inline constexpr int kWriterListenerFd = 3;
 
+/// Under our launcher, a checkpoint returns before it is written, and only ranks replace a writer.
+/// So a backup is told all that the writer is, and writes if both that and the ranks are killed.
+inline constexpr std::string_view kBackupName = "landfall-backup";
+/// In a backup, the writer's socket. A writer that has done its work shuts it down.
+inline constexpr int kWatchedListenerFd = 4;
+
+enum WriterRole : std::uint8_t { kFirstWriter, kReplacement, kBackup };
+
 /// The writer's arguments, after its version.
 enum WriterArgument : int {
   kRootArgument = 2,
@@ -23,7 +31,7 @@ enum WriterArgument : int {
   kNodeArgument,
   kNodesArgument,
   kLocalRanksArgument,
-  kReplacesArgument,
+  kRoleArgument,
   kWriterArguments
 };
 
@@ -89,6 +97,7 @@ inline constexpr const char* kAnswer = "answer";
 /// The serial number, and a reason.
 inline constexpr const char* kRefused = "refused";
 inline constexpr const char* kDamaged = "damaged";
+/// The same, and the errno.
 inline constexpr const char* kFailed = "failed";
 
 inline std::string field_of(std::string text) { return text; }
