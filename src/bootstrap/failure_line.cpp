@@ -57,7 +57,7 @@ void print_failure(std::string_view program, std::string_view message) {
   const std::string cause = gist(message).substr(0, kCompared);
   if (launcher_knows(cause)) return;
   const bool has_peers = environment_value("PMIX_NAMESPACE") || environment_value("PMI_SIZE");
-  const Fd claim(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const Fd claim = open_deaf_socket();
   if (has_peers && is_taken(claim, cause)) return;
   std::fputs(fmt::format("{}: {}\n", program, message).c_str(), stderr);
   if (has_peers) std::this_thread::sleep_for(kSpread);

@@ -5,12 +5,15 @@
 #include <sys/un.h>
 
 #include "base/hash.hpp"
+#include "base/user_socket.hpp"
 
 namespace landfall {
 namespace {
 
 Fd open_socket() {
-  return Fd(checked(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"));
+  Fd socket = open_deaf_socket();
+  checked(socket.get(), "open a socket");
+  return socket;
 }
 
 /// `call` is bind or connect.

@@ -48,6 +48,7 @@ void LocalRanks::admit(const Fd& listener, const Segment& segment) {
         file, private_area(file, config.job.heap_bytes), LazyMapping::Role::engine);
     ++arrived;
   }
+  stop_listening(listener);
 
   std::vector<int> missing;
   for (const LocalRank& local : ranks_) {

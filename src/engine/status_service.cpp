@@ -49,7 +49,7 @@ void StatusService::run(const std::stop_token& stop) {
     if (sampler_.advance(now_)) look_at_self();
     bulletin_.steps.store(sampler_.steps());
     for (const auto& [node, message] : mail_.collect()) survey_.receive(node, message, now_);
-    if (stop.stop_requested()) return;
+    if (stop.stop_requested()) return stop_listening(listener_);
     admit_client();
     advance_survey();
     write_to_clients();

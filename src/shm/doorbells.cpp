@@ -1,8 +1,12 @@
 #include "shm/doorbells.hpp"
 
+#include <arpa/inet.h>
+#include <linux/filter.h>
 #include <poll.h>
 #include <sodium.h>
 #include <sys/socket.h>
+
+#include <bit>
 
 #include "base/waiting.hpp"
 #include "shm/handover.hpp"
@@ -15,7 +19,21 @@ Fd make_socket() {
                     "create a local socket"));
 }
 
-void bind_to(const Fd& socket, std::uint64_t name) {
+/// Linux drops all datagrams but those with the `password`, while their sender waits. Another
+/// user's could carry descriptors whose last close blocks the reader.
+void bind_to(const Fd& socket, std::uint64_t name, std::uint64_t password) {
+  const auto words = std::bit_cast<std::array<std::uint32_t, 2>>(password);
+  auto code = std::to_array<sock_filter>(
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(words[0]), 0, 3),
+       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 4),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(words[1]), 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, sizeof password), BPF_STMT(BPF_RET | BPF_K, 0)});
+  sock_fprog filter{};
+  filter.len = code.size();
+  filter.filter = code.data();
+  checked(setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter),
+          "guard a local socket");
   const LocalName address(name);
   checked(bind(socket.get(), address.generic(), address.size), "bind a local socket");
 }
@@ -23,7 +41,11 @@ void bind_to(const Fd& socket, std::uint64_t name) {
 }  // namespace
 
 Doorbells::Doorbells(NodeStatus& status, std::uint64_t node_name, const JobKey& key)
-    : status_(status), node_name_(node_name), key_(key), socket_(make_socket()) {
+    : status_(status),
+      node_name_(node_name),
+      key_(key),
+      password_(name_of(-1)),
+      socket_(make_socket()) {
   // A ring is charged to its sender until it is read, and all of a node's ranks may have one.
   const int bytes = kMaxRanksPerNode << 10;
   setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
@@ -41,7 +63,7 @@ void Doorbells::wake_rank(Bell& bell) {
 
 void Doorbells::ring(std::uint64_t name) const {
   const LocalName address(name);
-  sendto(socket_.get(), "", 0, 0, address.generic(), address.size);
+  sendto(socket_.get(), &password_, sizeof password_, 0, address.generic(), address.size);
 }
 
 std::uint64_t Doorbells::name_of(int index) const {
@@ -60,7 +82,7 @@ std::uint64_t Doorbells::name_of_thread(int thread) const {
 
 Fd Doorbells::listen_as_thread(int thread) const {
   Fd socket = make_socket();
-  bind_to(socket, name_of_thread(thread));
+  bind_to(socket, name_of_thread(thread), password_);
   return socket;
 }
 
@@ -68,7 +90,7 @@ void Doorbells::answer(const Fd& socket) { recv(socket.get(), nullptr, 0, 0); }
 
 void Doorbells::listen_as_rank(int local) {
   name_ = name_of(local);
-  bind_to(socket_, name_);
+  bind_to(socket_, name_, password_);
 }
 
 void Doorbells::poll(Bell& bell, std::uint32_t seen, int fd, Duration timeout) {

@@ -19,7 +19,7 @@ class Doorbells final : public Waker {
 
   /// The socket that wake_thread() makes readable.
   Fd listen_as_thread(int thread) const;
-  /// Takes one ring from such a socket. Whoever sent it, nothing of it is read.
+  /// Takes one ring from such a socket.
   static void answer(const Fd& socket);
 
   /// Makes poll() possible.
@@ -35,6 +35,7 @@ class Doorbells final : public Waker {
   NodeStatus& status_;
   std::uint64_t node_name_;
   JobKey key_;
+  std::uint64_t password_;
   Fd socket_;
   std::uint64_t name_ = 0;
 };

@@ -1,25 +1,12 @@
-#include <sys/syscall.h>
-
-#include <future>
 #include <random>
 
+#include "another_user.hpp"
 #include "harness.hpp"
 #include "runtime/engine_start.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall::test {
 namespace {
-
-/// Runs `action` on a thread that has another user's id. False if this process cannot take one.
-bool as_another_user(const std::function<void()>& action) {
-  constexpr uid_t kNobody = 65534;
-  return geteuid() != kNobody && std::async(std::launch::async, [&] {
-                                   // The C library's call would change every thread.
-                                   if (syscall(SYS_setresuid, -1, kNobody, -1) != 0) return false;
-                                   action();
-                                   return true;
-                                 }).get();
-}
 
 /// When this rank announces the engine that it will start, greets that engine as another user,
 /// before any rank can. The greeting is that of the node's first rank in all else.

@@ -46,17 +46,15 @@ void Desk::listen(Duration timeout) {
   }
   if (poll_for(sources, timeout) <= 0) return;
 
+  // Not under the lock, since other users can make it take long.
+  std::vector<Fd> callers = accept_waiting(listener_);
   const std::scoped_lock lock(mutex_);
   // Orders follow the pieces of all ranks, which may have come on lines that were read earlier.
-  for (std::optional<std::uint64_t> known; known != orders_.confirmed + requests_.size();) {
-    known = orders_.confirmed + requests_.size();
-    while (wait_readable(listener_, clock_now())) {
-      Fd socket = accept_locally(listener_);
-      if (!socket && errno == EACCES) continue;
-      checked(socket.get(), "accept a rank");
-      lines_.push_back({std::move(socket)});
-    }
+  for (;; callers = accept_waiting(listener_)) {
+    const std::uint64_t known = orders_.confirmed + requests_.size();
+    for (Fd& socket : callers) lines_.push_back({std::move(socket)});
     for (Line& line : lines_) read(line);
+    if (known == orders_.confirmed + requests_.size()) break;
   }
   std::erase_if(orders_.held, [&](const auto& each) { return !orders_.wants(each.first); });
   std::erase_if(gathering_, [&](const auto& each) { return !orders_.wants(each.first); });
@@ -187,6 +185,7 @@ void Desk::dismiss() {
 }
 
 void Desk::exit(int status) {
+  if (status == 0) stop_listening(listener_);
   const std::scoped_lock lock(mutex_);
   for (const Line& line : lines_) send_packet(line.socket.get(), pack({kFarewell}));
   // Otherwise the backup has pieces that this writer has lacked.

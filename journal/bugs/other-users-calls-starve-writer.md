@@ -1,0 +1,13 @@
+# Another user's calls kept checkpoints off the disk
+
+**Found by** an independent tester (a model).
+
+**How it showed.** While three processes of another user called a writer's socket in a loop, it served no rank.
+
+**Cause.** The writer accepted calls until none waited, with its lock held.
+
+**Fix.** It accepts no more than the listener can hold, and before it takes the lock.
+
+**Cost.** None.
+
+**Test.** `unit.Strangers.CannotKeepAListenerFromItsOwnUser`.
