@@ -9,9 +9,11 @@
 **Fix.** The launcher keeps a lease on the ranks' board. After a pause that has let it lapse, no rank gets its error until the launcher has heard the others afresh.
 If it has been replaced, or may have been, it kills all that the ranks have started.
 
-**What is left.** A rank that was paused just before a `write` of its own makes it as it wakes. No process can be sure to run before it, so only the file server could refuse that.
-A pause that the machine's monotonic clock does not show lets no lease lapse.
+**Second fix.** The lease ran on the monotonic clock, which stands still while a machine is suspended. It now runs on `CLOCK_BOOTTIME`.
+
+**What no fix can prevent.** A rank that was paused just before a `write` of its own makes it as it wakes. No process can be sure to run before it, so only the file server could refuse that.
+If a hypervisor stops every clock, the machine is in the state in which it was paused until the next packet comes. So its ranks do what they would have done without the pause, which is the same case.
 
 **Cost.** After such a pause an error may come up to 6 s later. One comes 1 s later while the launcher alone is paused.
 
-**Test.** `restart.attempts.WokenRanks`.
+**Test.** `restart.attempts.WokenRanks` and `restart.leavers.Sleepers`, and `known.woken-rank-writes-first` for what is left.

@@ -31,7 +31,7 @@ struct AnswerBoard::Header {
   std::atomic<bool> tells_to_end;
 
   std::atomic<bool> holds_errors;
-  std::atomic<Time> allows_errors_until;  ///< Zero if the launcher cannot be replaced.
+  std::atomic<Duration> allows_errors_until;  ///< Zero if the launcher cannot be replaced.
 };
 
 AnswerBoard::AnswerBoard(int fd) : fd_(fd) {
@@ -57,7 +57,7 @@ bool AnswerBoard::tells_to_end() const { return header_->tells_to_end; }
 
 void AnswerBoard::tell_to_end() { header_->tells_to_end = true; }
 
-void AnswerBoard::allow_errors(std::optional<Time> until) {
+void AnswerBoard::allow_errors(std::optional<Duration> until) {
   if (until) header_->allows_errors_until = *until;
   header_->holds_errors = !until;
 }
@@ -65,8 +65,8 @@ void AnswerBoard::allow_errors(std::optional<Time> until) {
 void AnswerBoard::await_leave_for_error() const {
   const Time launcher_is_awake = clock_now() + std::chrono::seconds(1);
   const auto may_be_waking = [&] {
-    const Time until = header_->allows_errors_until;
-    return until != Time() && until < clock_now() && clock_now() < launcher_is_awake;
+    const Duration until = header_->allows_errors_until;
+    return until != Duration() && until < time_since_boot() && clock_now() < launcher_is_awake;
   };
   while (may_be_waking() || header_->holds_errors)
     std::this_thread::sleep_for(std::chrono::milliseconds(5));

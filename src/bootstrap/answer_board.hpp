@@ -33,8 +33,8 @@ class AnswerBoard {
   void tell_to_end();
 
   /// Ranks get their job's error only while the launcher knows that it has not been replaced. With
-  /// nothing, it is finding out, and kills them if it has.
-  void allow_errors(std::optional<Time> until);
+  /// nothing, it is finding out, and kills them if it has. `until` is a time_since_boot().
+  void allow_errors(std::optional<Duration> until);
   /// Waits for that. A launcher that alone is paused holds it up only for a moment.
   void await_leave_for_error() const;
 

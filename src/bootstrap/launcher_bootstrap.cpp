@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <climits>
+#include <csignal>
 
 #include "base/fd.hpp"
 #include "base/version.hpp"
@@ -29,6 +30,11 @@ int number_in(std::string_view text, const char* variable) {
 
 int number_from(const char* variable) {
   return number_in(environment_value(variable).value_or(""), variable);
+}
+
+ino_t inode_of(int fd) {
+  struct stat status {};
+  return ::fstat(fd, &status) == 0 ? status.st_ino : 0;
 }
 
 std::string pack_report(const char* request, int rank, const Error& error) {
@@ -120,9 +126,30 @@ LauncherLink open_link(const std::string& link) {
   return {socket, board};
 }
 
+std::optional<LauncherLink> find_link() try {
+  const auto link = environment_value(kLinkVariable);
+  return link ? std::optional(open_link(*link)) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link) {
   const auto [socket, board] = open_link(link);
   return std::make_unique<LauncherBootstrap>(socket, board);
+}
+
+OrphanWatch::OrphanWatch() {
+  const auto link = find_link();
+  if (!link) return;
+  socket_ = link->socket;
+  inode_ = inode_of(socket_);
+}
+
+void OrphanWatch::die_if_orphaned() const {
+  pollfd line{socket_, 0, 0};
+  if (socket_ >= 0 && ::poll(&line, 1, 0) > 0 && (line.revents & POLLHUP) != 0 &&
+      inode_of(socket_) == inode_)
+    ::kill(::getpid(), SIGKILL);
 }
 
 HaltReporter::HaltReporter() {

@@ -10,17 +10,6 @@
 #include "settings/settings.hpp"
 
 namespace landfall {
-namespace {
-
-/// Looks each time, since a program that has left may have closed or reused the descriptors.
-std::optional<LauncherLink> find_link() try {
-  const auto link = environment_value(kLinkVariable);
-  return link ? std::optional(open_link(*link)) : std::nullopt;
-} catch (const Error&) {
-  return std::nullopt;
-}
-
-}  // namespace
 
 std::string pack_request(const char* kind, Fields arguments) {
   arguments.insert(arguments.begin(), {kind, environment_value(kRankVariable).value_or("")});

@@ -49,10 +49,25 @@ struct LauncherLink {
 // `link` is the value of kLinkVariable. These throw if it was not inherited whole, or if the
 // launcher is of another version.
 LauncherLink open_link(const std::string& link);
+/// Looks each time, since a program that has left may have closed or reused the descriptors.
+std::optional<LauncherLink> find_link();
 std::unique_ptr<Bootstrap> make_launcher_bootstrap(const std::string& link);
 
 /// Waits while the launcher is behind. `attached` is a descriptor or -1.
 void send_patiently(int socket, std::string_view request, int attached);
+
+/// If both processes of `landfall run` are killed, the kernel kills their children, but no program
+/// that a script has started. That would go on writing beside its successor.
+class OrphanWatch {
+ public:
+  OrphanWatch();
+
+  void die_if_orphaned() const;
+
+ private:
+  int socket_ = -1;
+  ino_t inode_ = 0;  ///< The program may reuse the descriptor.
+};
 
 /// Tells `landfall run`, if that has started this process, that its job has failed. A rank that
 /// waits inside MPI never gets its error, and a communicator passes none on.

@@ -4,7 +4,9 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
+#include <csignal>
 #include <set>
 
 #include "base/version.hpp"
@@ -92,7 +94,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   } else if (is_message(request, kLeftRequest, 1)) {
     outcome_.note_leave(rank, Outcome::Witness::bootstrap);
   } else if (is_message(request, kReportRequest, 5) || is_message(request, kHaltRequest, 5)) {
-    has_halted_ = true;
+    have_halted_.insert(rank);
     if (request.front() == kHaltRequest && !outcome_.is_in_mpi(rank)) return;
     const auto number = [](const std::string& text) {
       return text.empty() ? -1 : static_cast<int>(parse_count(text, 0, kMaxRanks));
@@ -127,6 +129,7 @@ bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
     outcome_.note_gather(rank);
   } else if (is_message(request, kJobJoinedRequest, 3)) {
     outcome_.note_join(rank, Outcome::Witness::job);
+    have_halted_.erase(rank);
   } else if (is_message(request, kJobLeftRequest, 2)) {
     outcome_.note_leave(rank, Outcome::Witness::job);
   } else {
@@ -277,6 +280,10 @@ void GatherService::fail_if_closed() {
 
 pid_t GatherService::joined_process(int rank) const {
   return joined_.contains(rank) ? joined_.at(rank) : 0;
+}
+
+bool GatherService::has_live_program() const {
+  return std::ranges::any_of(joined_, [](const auto& each) { return ::kill(each.second, 0) == 0; });
 }
 
 }  // namespace landfall

@@ -41,9 +41,9 @@ class GatherService {
   /// Before the ranks get a signal to end, so that no Job that leaves for it counts as finished.
   void tell_to_end() { board_.tell_to_end(); }
 
-  void allow_errors(std::optional<Time> until) { board_.allow_errors(until); }
-  /// Whether the job of a rank here has failed.
-  bool has_halted() const { return has_halted_; }
+  void allow_errors(std::optional<Duration> until) { board_.allow_errors(until); }
+  /// Whether the last job of a rank here has failed.
+  bool has_halted() const { return !have_halted_.empty(); }
 
   void answer(std::string_view bytes);
   /// No gather can succeed any more. That is a failure only if one is under way, or begins later.
@@ -53,6 +53,8 @@ class GatherService {
   /// The process that last asked as `rank`, which under a wrapper is not the launcher's child. 0 if
   /// there has been none.
   pid_t joined_process(int rank) const;
+  /// Whether any of those still runs.
+  bool has_live_program() const;
 
  private:
   void handle(const Fields& request, pid_t sender, Fd attached, Time now);
@@ -83,7 +85,7 @@ class GatherService {
   Bulletins bulletins_;
   std::map<int, std::string> contributions_;  ///< Of the gather under way.
   std::set<int> entering_mpi_;  ///< The ranks that have called MPI_Init, until all have.
-  bool has_halted_ = false;
+  std::set<int> have_halted_;
   bool is_in_fence_ = false;
   bool awaits_first_fence_ = false;
   std::map<int, pid_t> joined_;

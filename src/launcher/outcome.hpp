@@ -91,6 +91,7 @@ class Outcome {
   bool all_ranks_have_left(int ranks) const { return std::ssize(have_left_) == ranks; }
   /// Whether a Job has left in good order, but after a signal to end.
   bool was_a_job_cut_short() const { return was_a_job_cut_short_; }
+  bool may_rerun() const { return may_rerun_; }
   bool has_bad_exit() const { return has_bad_exit_; }
   /// Where the failure seems to have begun, or -1.
   int blamed_node() const { return blamed_node_; }

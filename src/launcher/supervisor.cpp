@@ -372,7 +372,7 @@ bool Supervisor::is_held(pid_t pid, Rank& rank, const ProcessTable& table) const
 void Supervisor::look(Time now) {
   // A launcher that has just woken knows nothing of the meantime, and has yet to call again.
   const bool has_slept = now > std::exchange(next_look_, now + kLookInterval) + kLookInterval;
-  if (has_slept || outcome_.failed()) {
+  if (has_slept || is_paused_ || outcome_.failed()) {
     lost_since_ = kNever;
     return;
   }

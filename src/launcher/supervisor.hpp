@@ -45,8 +45,19 @@ class Supervisor {
   /// The same within this call, and if asked for, with all that the ranks have started. Returns
   /// whether there was anything to kill.
   bool kill_at_once(Time now, bool with_helpers);
+  /// The launcher itself has stopped the ranks, which is then no fault of theirs.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  /// Whether a program has left its job with results that no later attempt or run could make again.
+  bool holds_only_results() const {
+    return settings_.checkpoint_dir.empty() && !outcome_.may_rerun() && gather_.has_live_program();
+  }
+  bool have_ranks_left() const {
+    return !running_.empty() &&
+           outcome_.all_ranks_have_left(launch_.end_rank() - launch_.first_rank());
+  }
+  const Settings& settings() const { return settings_; }
   /// As in AnswerBoard.
-  void allow_errors(std::optional<Time> until) { gather_.allow_errors(until); }
+  void allow_errors(std::optional<Duration> until) { gather_.allow_errors(until); }
   /// Also if the ranks compute, and have yet to get their error.
   bool has_job_failed() const { return outcome_.failed() || gather_.has_halted(); }
 
@@ -121,6 +132,7 @@ class Supervisor {
   bool failure_announced_ = false;
   bool hung_up_ = false;
   bool kills_ranks_ = false;
+  bool is_paused_ = false;
   Time lost_since_ = kNever;  ///< Every look since has found the job lost.
   Time next_look_ = kNever;
   Time next_mpi_look_;

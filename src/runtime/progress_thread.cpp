@@ -79,6 +79,7 @@ void ProgressThread::watch() {
     queues_.core_wait.store(core_wait.total());
     const Time next_beat = watchdog_.beat(clock_now());
     exit_if_the_program_has_ended();
+    orphan_watch_.die_if_orphaned();
     if (attendant_ != nullptr && attendant_->has_lost_launcher())
       driver_.raise_alarm("the mpirun that started it is gone");
     if (is_over() || !wait_readable(attachment_.engine, next_beat)) continue;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "bootstrap/attendant.hpp"
+#include "bootstrap/launcher_link.hpp"
 #include "failure/watchdog.hpp"
 #include "runtime/rank_driver.hpp"
 
@@ -44,6 +45,7 @@ class ProgressThread {
   const Attendant* attendant_;
   std::function<void(const Cause&)> on_failure_;
   Watchdog watchdog_;
+  OrphanWatch orphan_watch_;
   std::mutex mutex_;  ///< Guards the threads below, until stopping_ is set.
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> is_watching_ = false;

@@ -5,8 +5,15 @@ add_restart_tests(deputies Variables Receipts Causes)
 
 add_executable(series_rank series_rank.c)
 target_link_libraries(series_rank PRIVATE landfall)
-foreach(class CutRanks WokenRanks Inputs OneMachine)
-  add_restart_tests(attempts ${class})
-  set_property(TEST restart.attempts.${class} APPEND PROPERTY ENVIRONMENT
+add_library(hidden_pause MODULE hidden_pause.c)
+target_compile_definitions(hidden_pause PRIVATE _GNU_SOURCE)
+set_target_properties(hidden_pause PROPERTIES C_VISIBILITY_PRESET default
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+foreach(test attempts.CutRanks attempts.WokenRanks attempts.Inputs attempts.OneMachine
+             leavers.CutLeavers leavers.LongCuts leavers.Sleepers leavers.Orphans)
+  string(REPLACE . ";" file_and_class ${test})
+  add_restart_tests(${file_and_class})
+  set_property(TEST restart.${test} APPEND PROPERTY ENVIRONMENT
                PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart)
 endforeach()
+set_tests_properties(restart.leavers.Sleepers PROPERTIES LABELS no-sanitizer)

@@ -1,5 +1,6 @@
 #include "launcher/restart/fence.hpp"
 
+#include <csignal>
 #include <utility>
 
 #include "base/log.hpp"
@@ -15,19 +16,21 @@ constexpr Duration kTimeToDrainFilters = kTimeToFence * 2 / 5;
 }  // namespace
 
 void AttemptFence::advance(Time now) {
-  if (now - std::exchange(advanced_at_, now) >= silence_ && agreement_.may_restart())
-    woke_at_ = now;
+  const Duration gap = time_since_boot() - advanced_at_;
+  advanced_at_ += gap;
+  if (gap >= silence_ && agreement_.may_restart()) woke_at_ = now;
   if (woke_at_ && (now - *woke_at_ > silence_ + kCallingAgain + kTimeToFence ||
                    agreement_.has_heard_all_within(now - *woke_at_ - kTimeForOldNews)))
     woke_at_.reset();
   const bool is_in_doubt = woke_at_.has_value();
   // A rank that gets its error exits, which flushes its buffers.
-  supervisor_.allow_errors(is_in_doubt ? std::nullopt : std::optional(now + silence_));
+  supervisor_.allow_errors(is_in_doubt ? std::nullopt : std::optional(advanced_at_ + silence_));
 
-  const bool must_close =
-      agreement_.is_replaced() || (agreement_.may_be_replaced() && supervisor_.has_job_failed());
+  const bool is_lost = agreement_.is_replaced() ||
+                       (!is_closing_ && pause_leavers(gap < silence_ ? gap : Duration()));
+  const bool must_close = is_lost || (agreement_.may_be_replaced() && supervisor_.has_job_failed());
   if (must_close && !std::exchange(is_closing_, true)) {
-    const bool is_late = is_in_doubt || agreement_.is_replaced();
+    const bool is_late = is_in_doubt || is_lost || paused_for_;
     kills_programs_at_ = is_late ? kNever : now + kTimeToPrintError;
     kills_helpers_at_ = is_late ? now : kills_programs_at_ + kTimeToDrainFilters;
   }
@@ -40,6 +43,40 @@ void AttemptFence::advance(Time now) {
         format_log_line("killing {} here, since the job may have gone on without this machine",
                         is_last ? "all processes of the ranks" : "the ranks"));
   }
+}
+
+bool AttemptFence::pause_leavers(Duration passed) {
+  const Status& status = agreement_.status();
+  const Trouble& trouble = status.outlook.trouble;
+  // Members that have succeeded begin no restart. A follower does not hear of them all.
+  const bool misses_a_member = !trouble.cause.empty() || status.role != Role::coordinator;
+  const bool is_unsure = woke_at_ || (agreement_.may_be_replaced() && misses_a_member);
+  if (!paused_for_) {
+    if (is_unsure && supervisor_.have_ranks_left() && !supervisor_.holds_only_results()) stop_all();
+    return false;
+  }
+  // A member that has exited meanwhile may have seen the next attempt to its end.
+  if (is_unsure || trouble.ends_up_to == RankProgress::joined)
+    return (*paused_for_ += passed) >= supervisor_.settings().startup_timeout && !woke_at_;
+  for (const pid_t pid : std::exchange(paused_, {})) ::kill(pid, SIGCONT);
+  paused_for_.reset();
+  supervisor_.set_paused(false);
+  return false;
+}
+
+void AttemptFence::stop_all() {
+  for (bool may_have_forked = true; std::exchange(may_have_forked, false);) {
+    for (const Process& each : find_helpers(ProcessTable(), paused_)) {
+      if (each.stopped || ::kill(each.pid, SIGSTOP) < 0) continue;
+      paused_.insert(each.pid);
+      may_have_forked = true;
+    }
+  }
+  paused_for_ = Duration();
+  supervisor_.set_paused(true);
+  log_without_waiting(
+      format_log_line("pausing the ranks here until it is clear that the job has not gone on "
+                      "without this machine"));
 }
 
 }  // namespace landfall

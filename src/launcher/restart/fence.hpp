@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/supervisor.hpp"
 
@@ -9,20 +10,26 @@ namespace landfall {
 /// this launcher's knowledge while it is cut off or paused.
 class AttemptFence {
  public:
-  AttemptFence(const AttemptAgreement& agreement, Supervisor& supervisor, Duration silence,
-               Time now)
-      : agreement_(agreement), supervisor_(supervisor), silence_(silence), advanced_at_(now) {}
+  AttemptFence(const AttemptAgreement& agreement, Supervisor& supervisor, Duration silence)
+      : agreement_(agreement), supervisor_(supervisor), silence_(silence) {}
 
   /// After the agreement's.
   void advance(Time now);
   Time deadline() const { return std::min(kills_programs_at_, kills_helpers_at_); }
 
  private:
+  /// Ranks that have left get no error, and the others may have finished or may restart. So they
+  /// stand still until that is known. Returns whether it has stayed unknown for too long.
+  bool pause_leavers(Duration passed);
+  void stop_all();
+
   const AttemptAgreement& agreement_;
   Supervisor& supervisor_;
   Duration silence_;
-  Time advanced_at_;
+  Duration advanced_at_ = time_since_boot();
   std::optional<Time> woke_at_;  ///< Until it is clear what the others have done meanwhile.
+  std::set<pid_t> paused_;
+  std::optional<Duration> paused_for_;
   bool is_closing_ = false;
   Time kills_programs_at_ = kNever;
   Time kills_helpers_at_ = kNever;

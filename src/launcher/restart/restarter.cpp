@@ -143,7 +143,7 @@ class Restarter {
         : launch(at_place(owner.launch_, place)),
           line(plan, place, owner.settings_.startup_timeout, owner.mesh_ ? &*owner.mesh_ : nullptr),
           supervisor(launch, owner.settings_, owner.spawner_, line, &owner.checkpoints_),
-          fence(owner.agreement_, supervisor, owner.settings_.silence, clock_now()) {}
+          fence(owner.agreement_, supervisor, owner.settings_.silence) {}
 
     Launch launch;
     AttemptLine line;

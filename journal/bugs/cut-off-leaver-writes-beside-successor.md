@@ -1,0 +1,13 @@
+# A cut-off program that has left its job can write beside its successor
+
+**Open without `--checkpoint-dir` or `LANDFALL_RERUN=on`.** With either, it is [paused](replaced-rank-overwrites-new-output.md).
+
+**Found by** the author of that fix (a model).
+
+**How it shows.** A machine is cut off while its rank writes the results of a first job. The others fail to form a second, and restart on a spare. The old rank writes on.
+
+**Why it stays.** Take a second run that has only the first job, and the same cut. Its other launchers never restart, so the cut-off rank's memory holds the only copy of the results.
+The cut-off launcher sees the same in both runs, for as long as the cut lasts. It must end its rank in the first, and must not in the second.
+To pause the rank and let it go on later would only make its write later. To forbid the restart would leave every machine that is lost between two jobs unreplaced.
+
+**Test.** `known.cut-off-leaver-writes-beside-successor`, and `restart.leavers.LongCuts` for the second run.

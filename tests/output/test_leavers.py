@@ -1,0 +1,102 @@
+"""Ranks that get no error, and must not write beside their successors all the same."""
+
+import os
+import signal
+import time
+from unittest import mock
+
+from harness import BIN, status_of, wait_for
+from machines import main_in_a_sandbox
+from test_attempts import SAVER, SERIES, ReplacementTest
+
+AWAIT_GO = "until [ -e go ]; do sleep 0.05; done"
+PAUSING = "pausing the ranks"
+
+
+class LeaverTest(ReplacementTest):
+    def start_script(self, script, options=""):
+        for machine in range(3):
+            self.boot(machine, f"--max-restarts 1 {options}", "sh", "-c", script)
+        self.await_text("between", 2)
+        self.cut(0)
+
+    def finish_with(self, *machines):
+        (self.folder / "go").touch()
+        for machine in machines:
+            self.succeeds(self.launchers[machine])
+
+
+class CutLeavers(LeaverTest):
+    def test_write_nothing_once_the_next_job_has_restarted_without_them(self):
+        self.start_script(f"""{SAVER} barrier || exit; echo between
+            while [ $LANDFALL_MACHINE = 0 ]; do echo old >> series; sleep 0.01; done
+            echo new$LANDFALL_RESTARTS >> series; {SAVER} say=second await_file=go""")
+        self.await_text("second", 2)
+        self.heal(0)
+        wait_for(lambda: not self.processes("sh", machine=0), "the old rank's end")
+        self.finish_with(0, 1, 2)
+        self.assertNotIn("old", (self.folder / "series").read_text().split("new1", 1)[1])
+
+    def test_finish_their_work_if_the_cut_ends_without_a_restart(self):
+        self.start_script(f"{SAVER} barrier || exit; echo between; {AWAIT_GO}; echo result")
+        self.await_text(PAUSING)
+        self.heal(0)
+        self.finish_with(0, 1, 2)
+        self.assertEqual((self.text.count("result"), self.text.count("between")), (2, 2), self.text)
+
+
+class LongCuts(LeaverTest):
+    def await_end_of_the_cut_one(self):
+        wait_for(lambda: not self.processes("saving_rank", machine=0), "the rank's end")
+        for machine in range(3):
+            self.kill(machine)
+
+    def test_end_ranks_whose_run_can_go_on_from_the_disk(self):
+        self.start_script(f"{SAVER} save=1 leave say=between await_file=go say=result",
+                          "--startup-timeout 15s --checkpoint-dir /dev/shm/disk")
+        self.await_text(PAUSING)
+        self.finish_with()
+        self.await_end_of_the_cut_one()
+        self.assertNotIn("rank 0: result", self.text)
+
+    def test_spare_those_that_hold_the_only_copy_of_their_results(self):
+        self.start_script(f"{SAVER} leave say=between await_file=go await_file=last@0 say=result",
+                          "--startup-timeout 15s")
+        self.finish_with()
+        self.launchers[1].finish()
+        (self.folder / "last").touch()
+        self.await_end_of_the_cut_one()
+        self.assertIn("rank 0: result", self.text)
+
+
+class Sleepers(LeaverTest):
+    def test_doubt_their_place_though_their_monotonic_clock_stood_still(self):
+        for machine in range(3):
+            preload = {"LD_PRELOAD": str(BIN / "libhidden_pause.so")} if machine == 0 else {}
+            with mock.patch.dict(os.environ, preload):
+                self.boot(machine, "--max-restarts 1", "sh", "-c",
+                          f"{SAVER} barrier || exit; echo between; {AWAIT_GO}")
+        self.await_text("between", 2)
+        keeper, = self.signal_all(0, signal.SIGSTOP, "landfall-keeper")
+        wait_for(lambda: status_of(keeper, "State") == "T", "the pause")
+        time.sleep(4)
+        (self.folder / "hidden").symlink_to("4")
+        os.kill(keeper, signal.SIGCONT)
+        self.await_text(PAUSING)
+        self.finish_with(0, 1, 2)
+
+
+class Orphans(ReplacementTest):
+    def test_in_a_script_die_with_both_processes_of_their_launcher(self):
+        for machine in range(3):
+            self.boot(machine, "--max-restarts 1 --grace 1s", "sh", "-c", f"{SERIES} compute; exit")
+        wait_for((self.folder / "ready").exists, "the first checkpoint")
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for name in "landfall", "landfall-keeper":
+                self.signal_all(0, number, name)
+        self.await_text("restored")
+        self.has_the_last_word()
+
+
+if __name__ == "__main__":
+    main_in_a_sandbox()
