@@ -6,8 +6,8 @@
 
 **Cause.** The writer accepted calls until none waited, with its lock held.
 
-**Fix.** It accepts no more than the listener can hold, and before it takes the lock.
+**Fix.** It accepts no more than the listener can hold, and before it takes the lock. The server for MPI had the same loop, and now returns after each call.
 
 **Cost.** None.
 
-**Test.** `unit.Strangers.CannotKeepAListenerFromItsOwnUser`.
+**Test.** `unit.Strangers.CannotKeepAListenerFromItsOwnUser` and `CannotKeepTheServerOfMpiFromItsRanks`.

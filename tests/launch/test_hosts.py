@@ -75,7 +75,8 @@ class Lists(HostsTest):
     def test_in_files_have_many_forms(self):
         plain = "# Küche\na slots=2\n\nb"
         texts = (plain, "a:2\nb:1\n", "a\nb\na\n", " a\t2 # two\nb,\n", "a,a,b",
-                 "a slots = 2 max_slots=8\nb\u00a0slots=1", plain.replace("\n", "\r"))
+                 "a slots = 2 max_slots=8\nb\u00a0slots=1", plain.replace("\n", "\r"),
+                 "host,slots\na,2\nb,1\n", '"Node name";"CPUs"\na;2\nb;1\n')
         windows = plain.replace("\n", "\r\n")
         for content in (*(text.encode() for text in texts),
                         *(windows.encode(name) for name in ("utf-8-sig", "utf-16", "cp1252"))):

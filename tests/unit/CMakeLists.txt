@@ -15,6 +15,7 @@ target_sources(unit_tests PRIVATE refused_trains_test.cpp)
 target_link_options(unit_tests PRIVATE LINKER:--wrap=sendmmsg,--wrap=setsockopt)
 target_link_libraries(unit_tests PRIVATE landfall_lane landfall_runtime GTest::gmock_main rapidcheck)
 target_sources(unit_tests PRIVATE networks_test.cpp number_test.cpp)
+target_sources(unit_tests PRIVATE ${PROJECT_SOURCE_DIR}/src/launcher/pmi/own_user.cpp)
 gtest_discover_tests(unit_tests TEST_PREFIX unit. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 300)
 target_sources(unit_tests PRIVATE arrival_clock_test.cpp)

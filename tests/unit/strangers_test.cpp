@@ -8,6 +8,7 @@
 
 #include "../system/another_user.hpp"
 #include "base/waiting.hpp"
+#include "launcher/pmi/own_user.hpp"
 #include "shm/doorbells.hpp"
 #include "shm/handover.hpp"
 
@@ -18,16 +19,26 @@ constexpr std::chrono::seconds kLinger(40);
 
 class Strangers : public testing::Test {
  protected:
-  /// Sends the only descriptor of a socket that lingers over data which nobody reads.
-  void send_lingering_socket(const Fd& connection) const {
+  sockaddr_in listen_on_loopback() const {
     sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
     socklen_t size = sizeof address;
     auto* const generic = reinterpret_cast<sockaddr*>(&address);
-    checked(bind(deaf_.get(), generic, size), "bind");
-    checked(listen(deaf_.get(), 1), "listen");
-    checked(getsockname(deaf_.get(), generic, &size), "find the port");
-    const Fd sender(socket(AF_INET, SOCK_STREAM, 0));
-    checked(connect(sender.get(), generic, size), "connect");
+    checked(bind(tcp_listener_.get(), generic, size), "bind");
+    checked(listen(tcp_listener_.get(), 4), "listen");
+    checked(getsockname(tcp_listener_.get(), generic, &size), "find the port");
+    return address;
+  }
+
+  static Fd call(const sockaddr_in& port) {
+    Fd connection(socket(AF_INET, SOCK_STREAM, 0));
+    checked(connect(connection.get(), reinterpret_cast<const sockaddr*>(&port), sizeof port),
+            "connect");
+    return connection;
+  }
+
+  /// Sends the only descriptor of a socket that lingers over data which nobody reads.
+  void send_lingering_socket(const Fd& connection) const {
+    const Fd sender = call(listen_on_loopback());
     const std::string data(1 << 16, 'x');
     while (send(sender.get(), data.data(), data.size(), MSG_DONTWAIT) > 0) continue;
     const linger wait{1, kLinger.count()};
@@ -42,10 +53,11 @@ class Strangers : public testing::Test {
   }
 
   const LocalName& name() const { return name_; }
+  const Fd& tcp_listener() const { return tcp_listener_; }
 
  private:
   LocalName name_{std::uint64_t{std::random_device()()} << 32 | getpid()};
-  Fd deaf_{socket(AF_INET, SOCK_STREAM, 0)};
+  Fd tcp_listener_{socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)};
 };
 
 TEST_F(Strangers, CannotPutAnythingInADoorbell) {
@@ -99,6 +111,17 @@ TEST_F(Strangers, CannotKeepAListenerFromItsOwnUser) {
   while (calls < 100) std::this_thread::yield();
   EXPECT_EQ(accept_waiting(listener).size(), 1);
   stop_listening(listener);
+}
+
+TEST_F(Strangers, CannotKeepTheServerOfMpiFromItsRanks) {
+  const sockaddr_in port = listen_on_loopback();
+  std::array<Fd, 2> calls;
+  if (!as_another_user([&] { std::ranges::generate(calls, [&] { return call(port); }); }))
+    GTEST_SKIP() << "only root can take another user's id";
+  EXPECT_LT(accept_own_user(tcp_listener().get(), nullptr, nullptr, 0), 0);
+  EXPECT_EQ(errno, EAGAIN);
+  EXPECT_TRUE(wait_readable(tcp_listener(), clock_now() + kLinger / 8))
+      << "it returns after each call";
 }
 
 TEST_F(Strangers, CannotSendToASocketThatOnlyHoldsAName) {

@@ -157,6 +157,16 @@ std::string from_utf16(std::string bytes, const std::string& path) {
   return text.substr(0, text.size() - room);
 }
 
+/// As a spreadsheet's first row, such as "host,slots".
+bool is_row_of_titles(std::string_view line) {
+  static constexpr std::array kTitles = {"slots", "ranks", "count", "cpu", "cpus", "cores"};
+  const std::vector<std::string> words = words_of(line);
+  return words.size() > 1 && line.find_first_of("0123456789") == std::string_view::npos &&
+         std::ranges::any_of(kTitles, [&](const char* title) {
+           return ::strcasecmp(words.back().c_str(), title) == 0;
+         });
+}
+
 }  // namespace
 
 HostList parse_hosts(std::string_view text) {
@@ -206,8 +216,9 @@ HostList read_hostfile(const std::string& path) {
   int number = 0;
   for (const std::string_view line : split(text, '\n')) {
     try {
-      ++number;
-      std::ranges::move(parse_hosts(line.substr(0, line.find('#'))), std::back_inserter(hosts));
+      const std::string_view entries = line.substr(0, line.find('#'));
+      if (++number == 1 && is_row_of_titles(entries)) continue;
+      std::ranges::move(parse_hosts(entries), std::back_inserter(hosts));
       if (hosts.size() > kMostEntries) reject("too many hosts");
     } catch (const Error& error) {
       reject("{}, line {}: {}", path, number, error.what());

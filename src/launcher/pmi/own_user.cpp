@@ -65,14 +65,14 @@ bool is_from_own_user(int connection) {
 }  // namespace
 
 int accept_own_user(int listener, sockaddr* address, socklen_t* length, int flags) {
-  for (;;) {
-    // Not accept4(), which pmix_server.cpp replaces.
-    const auto connection =
-        static_cast<int>(::syscall(SYS_accept4, listener, address, length, flags));
-    if (connection < 0 && (errno == EAGAIN || errno == ECONNABORTED)) return connection;
-    if (is_from_own_user(checked(connection, "take a rank's call"))) return connection;
-    ::close(connection);
-  }
+  // Not accept4(), which pmix_server.cpp replaces.
+  const auto connection =
+      static_cast<int>(::syscall(SYS_accept4, listener, address, length, flags));
+  if (connection < 0 && (errno == EAGAIN || errno == ECONNABORTED)) return connection;
+  if (is_from_own_user(checked(connection, "take a rank's call"))) return connection;
+  ::close(connection);
+  errno = EAGAIN;
+  return -1;
 }
 
 }  // namespace landfall
