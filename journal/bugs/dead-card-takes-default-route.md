@@ -15,4 +15,5 @@ Under IPv4, Linux ignores a `blackhole` route for a datagram that names its card
 
 **What stays.** [The manual](../../docs/networks.md#dead-cards-and-paths) lists the cases in which the routes alone decide.
 
-**Tests.** `network.RoutedRail`, `network.RoutedRailOfIpv6`, and `test_the_default_route_gets_nothing_of_the_only_one` of `network.OwnCards`.
+**Tests.** `network.RoutedRail`, `network.RoutedRailOfIpv6`, and `test_the_default_route_gets_nothing_of_the_only_one` of `network.OwnCards`. The expected failure
+`known.dead-card-takes-default-route` shows the first case that stays.
