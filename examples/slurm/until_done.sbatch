@@ -32,10 +32,22 @@ most_allocations=${MOST_ALLOCATIONS:-20}
 job=$SLURM_JOB_ID
 [[ $job == "$SLURM_ARRAY_JOB_ID" ]] && job+=_$SLURM_ARRAY_TASK_ID
 
+# The folder may also hold what earlier tries have left under other names, so this asks only about
+# the jobs that have claimed it in this allocation. It gives the status of `landfall finished`.
+claims() { timeout 60 find "$LANDFALL_CHECKPOINT_DIR/" -path '*/claim-*/*' 2> /dev/null | sort; }
+old_claims=$(claims)
+has_finished() {
+  local folder folders
+  mapfile -t folders < <(claims | comm -13 <(echo "$old_claims") - | sed 's|/claim-[^/]*/[^/]*$||' | uniq)
+  for folder in "${folders[@]:-$LANDFALL_CHECKPOINT_DIR}"; do
+    landfall finished --after-success "$folder" || return
+  done
+}
+
 time_is_up=
 had_left=
 trap 'time_is_up=yes
-  timeout 10 landfall finished --after-success "$LANDFALL_CHECKPOINT_DIR" 2> /dev/null && had_left=yes
+  timeout 10 bash <<< "$(declare -p old_claims; declare -f); has_finished" 2> /dev/null && had_left=yes
   scancel --signal=TERM "$job"' USR1
 
 # In the background, since a shell runs no trap while it waits for a command.
@@ -49,7 +61,8 @@ status=$?
 # A run that was told to end before it left its job has not finished, even if it exited with 0.
 if [[ ! $time_is_up || ($had_left && $status == 0) ]]; then
   [[ $status == 0 && -e $LANDFALL_CHECKPOINT_DIR ]] || exit $status
-  landfall finished --after-success "$LANDFALL_CHECKPOINT_DIR"
+  found=$(set -o pipefail; claims) && [[ ! $found ]] && exit 0
+  has_finished
   status=$?
   ((status == 1)) || exit $status
 fi

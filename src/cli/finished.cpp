@@ -12,8 +12,10 @@ int run_finished(const std::optional<std::string>& dir, bool has_succeeded) {
   if (!dir) return has_last_program_finished() ? 0 : 1;
   if (dir->empty()) throw Error(Code::invalid_argument, "the folder's name is empty");
   disk::PosixStorage storage;
-  const auto jobs = disk::Folder::all_in(storage, std::filesystem::absolute(*dir),
-                                         [](const disk::DiskError& error) { throw error; });
+  const disk::Path path = (std::filesystem::absolute(*dir) / "").parent_path();
+  auto jobs =
+      disk::Folder::all_in(storage, path, [](const disk::DiskError& error) { throw error; });
+  if (const auto own = disk::Folder::at(storage, path); own.is_used()) jobs.push_back(own);
   if (jobs.empty())
     throw Error(Code::invalid_argument,
                 fmt::format("no job has had '{}' as its --checkpoint-dir", *dir));

@@ -93,8 +93,9 @@ void Outcome::note_exit(int rank, int status) {
     return;
   }
   has_bad_exit_ = true;
-  was_a_rank_killed_ |=
-      !failed() && (is_crash(code) || (interrupt_ != 0 && code == kSignalStatus + interrupt_));
+  // A shutdown may reach the rank before its launcher.
+  was_a_rank_killed_ |= !failed() && (is_crash(code) || code == kSignalStatus + SIGTERM ||
+                                      code == kSignalStatus + SIGHUP);
   a_rank_was_interrupted_ |= code == kSignalStatus + SIGINT || code == kSignalStatus + SIGTERM;
   if (!failed()) {
     note_error(describe_exit(rank, status));
@@ -147,6 +148,7 @@ void Outcome::note_error(const std::string& message) {
   if (failed()) return;
   cause_ = message.empty() ? "an error without a message" : message;
   if (interrupt_ == 0) return;
+  was_a_rank_killed_ = true;
   // Another launcher's cause may say so already.
   const std::string prefix = fmt::format("interrupted by {}: ", signal_name(interrupt_));
   if (!cause_.starts_with(prefix)) cause_.insert(0, prefix);

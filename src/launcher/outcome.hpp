@@ -146,7 +146,7 @@ class Outcome {
   std::set<int> ended_alone_;  ///< Nodes where a rank surely knew of none when it ended.
   bool a_rank_was_interrupted_ = false;
   bool has_bad_exit_ = false;
-  bool was_a_rank_killed_ = false;  ///< And that was the first failure.
+  bool was_a_rank_killed_ = false;  ///< Or told to end, and that began the failure.
   bool has_unheard_node_ = false;
   std::set<int> have_left_;
   std::set<int> leaving_;

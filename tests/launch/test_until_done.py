@@ -1,6 +1,6 @@
 """The example that queues itself again, under a private Slurm."""
 
-from harness import main
+from harness import BIN, main
 from test_other_launchers import EXAMPLES, SlurmTest
 
 SUBMIT = "sbatch -o out -N2 --ntasks-per-node=1"
@@ -43,6 +43,15 @@ class Requeues(SlurmTest):
         self.assertEqual(text.count("restored 3 whole"), 2, text)
         self.assertIn("has not finished in 2 allocations", text)
         self.assertIn("state=FAILED", text)
+
+    def test_a_job_that_ends_in_a_subfolder_beside_an_earlier_try_runs_once(self):
+        folder = self.folder / "saved"
+        self.succeeds(self.start(BIN / "saving_rank", "restore", "unfinished",
+                                 env={"LANDFALL_CHECKPOINT_DIR": str(folder)}))
+        text = self.run_task(f"export LANDFALL_CHECKPOINT_DIR={folder}/member\n"
+                             "exec saving_rank restore save=3 leave exit=0",
+                             f"--export=PATH,MOST_ALLOCATIONS=1,LANDFALL_CHECKPOINT_DIR={folder}")
+        self.assertIn("state=COMPLETED", text)
 
     def test_the_last_member_of_an_array_queues_only_itself(self):
         text = self.run_task(

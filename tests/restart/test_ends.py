@@ -90,6 +90,19 @@ class Signals(EndTest):
         self.assertNotIn("restart", self.succeeds(job))
         self.assert_folder_says("finished")
 
+    def test_one_after_leaving_brings_a_restart_if_the_job_may_run_again(self):
+        jobs = self.machines("block_sigterm restore save=1#0 leave say=ready await_file=never@1#0",
+                             "--spare-nodes 1 --max-restarts 1 --grace 5s",
+                             ("env", "LANDFALL_JOB=sea", "LANDFALL_RERUN=on"))
+        jobs[1].process.terminate()
+        self.assert_spare_goes_on(jobs, 1)
+
+    def test_also_if_it_reaches_the_rank_before_its_launcher(self):
+        text = self.run_saver("--nodes 2 --max-restarts 1", "restore save=1#0 leave raise=1@1#0",
+                              env={"LANDFALL_RERUN": "on"},
+                              preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL))
+        self.assertEqual(text.count("restored 1 whole"), 2, text)
+
     def test_a_shift_that_any_rank_ends_of_its_own_accord_succeeds(self):
         self.run_saver("--nodes 2 --max-restarts 1", "save=1 unfinished@1")
         self.assert_restores(1)
@@ -217,6 +230,26 @@ class FailingDisks(EndTest, FailingDiskTest):
         self.mend("full")
         self.assert_refuses("holds a finished run")
         self.assertIn("restored nothing", self.run_saver("--nodes 2", "restore", name="ice"))
+
+    def test_a_signal_for_the_writers_does_not_count_once_the_ranks_are_leaving(self):
+        job = self.saver("--nodes 2 --grace 10min", "save=1 wait_for_disk await_file=go save=2")
+        job.await_text("the disk has it", 2)
+        self.touch("stalled", "go")
+        job.await_text("no checkpoint reaches the disk until it does")
+        self.signal_all(self.processes("landfall-writer"), signal.SIGTERM)
+        self.mend("stalled")
+        self.succeeds(job)
+        self.assert_folder_says("finished")
+
+    def test_a_failure_counts_though_no_file_can_be_made(self):
+        script = f"""mkdir disk && mount -t tmpfs -o nr_inodes=50 tmpfs disk || exit
+            {LANDFALL} run --checkpoint-dir disk/saved -- {SAVER} save=1 wait_for_disk \\
+                await_file=go leave exit_in_order=3 > said &
+            until grep -qs 'the disk has it' said; do sleep 0.05; done
+            seq -f disk/%g 50 | xargs touch 2> /dev/null
+            touch go; wait; {LANDFALL} finished disk/saved; echo answer $?"""
+        job = self.start("unshare", "--map-root-user", "--mount", "sh", "-c", script)
+        self.assertIn("answer 1", self.succeeds(job))
 
     def test_leave_fails_if_a_machine_is_lost_while_it_waits_for_the_disk(self):
         first, _ = self.named_machines(

@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 
 #include "base/log.hpp"
 #include "base/waiting.hpp"
@@ -14,6 +16,15 @@ namespace landfall::disk {
 namespace {
 
 constexpr std::size_t kFieldsOfAPiece = 5;
+
+/// A program may answer these by leaving in good order, though its run is not finished. All signals
+/// are blocked, so they stay pending.
+bool was_told_to_end() {
+  sigset_t pending;
+  ::sigpending(&pending);
+  return std::ranges::any_of(std::array{SIGTERM, SIGINT, SIGHUP},
+                             [&](int number) { return ::sigismember(&pending, number) == 1; });
+}
 
 void take_pieces(Desk::Line& line, const Fields& message, const std::shared_ptr<const Fd>& file) {
   for (std::size_t at = 1; at < message.size(); at += kFieldsOfAPiece) {
@@ -97,7 +108,8 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
     has_changed_ = true;
     send_packet(line.socket.get(), pack({kPulse}));
   } else if (kind == kFinished) {
-    ++finished_ranks_;
+    // A signal that comes once the ranks are leaving has cut nothing short.
+    if (finished_ranks_++ == 0) is_cut_short_ = was_told_to_end();
   } else {
     ++line.open_questions;
     requests_.push_back({&line, std::move(message)});
@@ -165,7 +177,7 @@ void Desk::answer(const Request& request, const char* kind, const Fields& values
 Desk::Ending Desk::ending() {
   const std::scoped_lock lock(mutex_);
   return {news_, std::ranges::all_of(lines_, &Line::has_ended),
-          finished_ranks_ == std::ssize(lines_)};
+          finished_ranks_ == std::ssize(lines_) && !is_cut_short_};
 }
 
 bool Desk::has_all_ranks() {

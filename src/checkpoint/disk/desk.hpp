@@ -83,6 +83,7 @@ class Desk final : public Drain::Host {
   Drain::Status status_;
   std::uint64_t news_ = 0;
   int finished_ranks_ = 0;
+  bool is_cut_short_ = false;
 };
 
 }  // namespace landfall::disk

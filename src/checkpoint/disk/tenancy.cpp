@@ -343,7 +343,13 @@ void Tenancy::mark_failed(const char* file) {
   if (mark.ends_with(finished_suffix())) {
     folder_.storage().rename(claim / mark, claim / mark.substr(0, mark.find(kFinishedInfix)));
   } else if (is_held()) {
-    folder_.storage().create(claim / file);
+    try {
+      folder_.storage().create(claim / file);
+    } catch (const DiskError& error) {
+      if (!error.is_lack_of_room()) throw;
+      if (folder_.claim_has(number, kFinishedFile))
+        folder_.storage().rename(claim / kFinishedFile, claim / kReleasedFile);
+    }
   } else {
     return;
   }

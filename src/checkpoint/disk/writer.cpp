@@ -36,15 +36,6 @@ constexpr Duration kLongestPause = 500ms;
 /// The copying takes a tenth of a core that a rank wants too, which is still 300 MB a second.
 constexpr int kNiceness = 10;
 
-/// A program may answer these by leaving in good order, though its run is not finished. All signals
-/// are blocked, so they stay pending.
-bool was_told_to_end() {
-  sigset_t pending;
-  ::sigpending(&pending);
-  return std::ranges::any_of(std::array{SIGTERM, SIGINT, SIGHUP},
-                             [&](int number) { return ::sigismember(&pending, number) == 1; });
-}
-
 Claim describe_machine(std::uint64_t id) {
   std::array<char, HOST_NAME_MAX + 1> host{};
   ::gethostname(host.data(), host.size() - 1);
@@ -151,8 +142,7 @@ class Writer {
         if (std::exchange(closed_at, ending.news) != ending.news) drain_.close();
         if (ending.is_complete) {
           // If a rank is missing, the backup still needs the folder.
-          if (node_ == 0 && desk_.has_all_ranks())
-            release(ending.is_finished && !was_told_to_end());
+          if (node_ == 0 && desk_.has_all_ranks()) release(ending.is_finished);
           desk_.exit(0);
         }
         if (const Desk::Ending now = desk_.ending(); !now.is_complete && now.news == ending.news)
