@@ -2,6 +2,18 @@
 
 What was run on which code, and what came of it. The rules and scenarios are those of the time.
 
+## Through many allocations
+
+`tests/output/test_campaign.py` runs a model of three shifts on three hosts and two spares, with a disk. Each allocation gets one or two of eight faults,
+each at one of seven moments from before the join to an exit handler. A rank waits at its moment, so a fault never strikes it within a call other than a checkpoint.
+
+| Code | Seeds | Failed | How |
+|---|--:|--:|---|
+| 7ea058bb | 12 | 11 | Nine gave status 0 within a shift, after a shutdown, a lost connection or a time limit. Two were "finished" with a result cut short. |
+| With the fixes for those | 72 | 0 | The 277 allocations had all 56 pairs of fault and moment. |
+
+The first version let the rank go on as soon as its signal was sent. One seed then failed, since the rank could leave before the signal reached it, after which no restart is due.
+
 ## Before release 0.4.0
 
 On 64 machines of 8 cores, twice. Each schedule and seed was fresh, and the drivers had half each. No limit, judge or seed was changed.

@@ -3,6 +3,12 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 add_restart_tests(helpers Filters Archivers Suspended)
 add_restart_tests(deputies Variables Receipts Causes)
 
+add_executable(campaign_rank campaign_rank.c)
+target_compile_definitions(campaign_rank PRIVATE _GNU_SOURCE)
+target_link_libraries(campaign_rank PRIVATE landfall)
+add_restart_tests(campaign Campaign)
+set_tests_properties(restart.campaign.Campaign PROPERTIES LABELS no-sanitizer TIMEOUT 900)
+
 add_executable(series_rank series_rank.c)
 target_link_libraries(series_rank PRIVATE landfall)
 add_library(hidden_pause MODULE hidden_pause.c)

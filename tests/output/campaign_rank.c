@@ -1,0 +1,90 @@
+/* The model of test_campaign.py. It works in shifts, handles SIGTERM as the manual advises, and
+   writes its result in three parts after leaving. At each moment it looks for a trap. */
+
+#include <landfall/landfall.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+enum { kSteps = 12, kShift = 5 };
+
+static volatile sig_atomic_t is_told = 0;
+static FILE* result = NULL;
+
+static void note_signal(int number) { is_told = number != 0; }
+
+static void check(lf_status status) {
+  if (status == LF_OK) return;
+  fprintf(stderr, "error: %s\n", lf_last_error()->message);
+  exit(1);
+}
+
+/* A rank that finds the file trap.MOMENT.RANK waits for its fault, or until SIGTERM has reached it.
+ */
+static void pass(const char* moment) {
+  char* trap = NULL;
+  char* caught = NULL;
+  if (asprintf(&trap, "trap.%s.%s", moment, getenv("LANDFALL_RANK")) < 0 ||
+      asprintf(&caught, "caught.%d", getpid()) < 0)
+    abort();
+  for (rename(trap, caught); access(caught, F_OK) == 0 && !is_told;) usleep(10000);
+  free(trap);
+  free(caught);
+}
+
+static int pass_checkpoint(void* step) {
+  if (*(uint64_t*)step % kShift == 2) pass("checkpoint");
+  return 0;
+}
+
+static void end_result(void) {
+  if (result == NULL) return;
+  pass("exit");
+  fputs("end\n", result);
+}
+
+static void write_result(uint64_t sum) {
+  char* name = NULL;
+  if (asprintf(&name, "result.%s", getenv("LANDFALL_RANK")) < 0) abort();
+  FILE* file = fopen(name, "w");
+  if (file == NULL) abort();
+  free(name);
+  fputs("sum ", file);
+  fflush(file);
+  pass("result");
+  fprintf(file, "%lu ", sum);
+  result = file;
+}
+
+int main(void) {
+  signal(SIGTERM, note_signal);
+  atexit(end_result);
+  lf_job* job = NULL;
+  uint64_t step = 0;
+  uint64_t sum = 0;
+  const lf_array state = {&sum, sizeof sum};
+  pass("join");
+  check(lf_join(&job));
+  check(lf_before_checkpoint(job, pass_checkpoint, &step, NULL));
+  const bool speaks = lf_rank(job) == 0;
+  pass("restore");
+  check(lf_restore(job, &step, &state, 1, NULL));
+  if (speaks) fprintf(stderr, "restored %lu\n", step);
+  for (int32_t stops = 0; step < kSteps && !stops;) {
+    if (++step % kShift == 4) pass("step");
+    sum += step;
+    check(lf_allreduce(lf_world(job), &sum, 1, LF_U64, LF_SUM));
+    if (speaks) printf("step %lu sum %lu\n", step, sum);
+    stops = is_told || step % kShift == 0;
+    check(lf_allreduce(lf_world(job), &stops, 1, LF_I32, LF_MAX));
+    check(lf_checkpoint(job, step, &state, 1));
+    if (speaks) fprintf(stderr, "confirmed %lu\n", step);
+  }
+  if (step < kSteps) check(lf_mark_unfinished(job));
+  pass("leave");
+  check(lf_leave(job));
+  if (step == kSteps) write_result(sum);
+  return 0;
+}
