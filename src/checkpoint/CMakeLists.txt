@@ -1,7 +1,7 @@
 add_library(landfall_disk STATIC disk/drain.cpp disk/folder.cpp disk/format.cpp disk/posix_storage.cpp
                                  disk/scribe.cpp disk/tenancy.cpp disk/owners.cpp)
 target_link_libraries(landfall_disk PUBLIC landfall_base PRIVATE PkgConfig::ISAL)
-target_sources(landfall_disk PRIVATE disk/finished_mark.cpp)
+target_sources(landfall_disk PRIVATE disk/finished_mark.cpp disk/reporter.cpp disk/retention.cpp)
 
 add_executable(landfall-writer disk/desk.cpp disk/writer.cpp)
 target_link_libraries(landfall-writer PRIVATE landfall_disk landfall_bootstrap landfall_shm)
