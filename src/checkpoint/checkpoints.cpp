@@ -26,18 +26,25 @@ void take_maxima(const Job& job, Values& values) {
   }
 }
 
+/// "spine.leaf3." of Slurm's "spine.leaf3.node17". The node's name may have dots too.
+std::string find_switches() {
+  const std::string path = environment_value("SLURM_TOPOLOGY_ADDR").value_or("");
+  const std::string pattern = environment_value("SLURM_TOPOLOGY_ADDR_PATTERN").value_or(path);
+  std::size_t end = 0;
+  for (auto left = std::ranges::count(pattern, '.'); left > 0; --left)
+    end = path.find('.', end) + 1;
+  return path.substr(0, end);
+}
+
 Site find_own_site(const Holder& holder) {
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::array<char, HOST_NAME_MAX + 1> host{};
   ::gethostname(host.data(), host.size() - 1);
   const std::string domain = settings_from_environment().failure_domain;
-  // Such as "spine.leaf3.node17", or only the node's name.
-  const std::string path = environment_value("SLURM_TOPOLOGY_ADDR").value_or("");
   const LauncherNumbers numbers = holder.numbers();
-  return {hash_text(boot),   hash_text(host.data()),
-          hash_text(domain), hash_text(path.substr(0, path.rfind('.') + 1)),
-          numbers.launcher,  numbers.coordinates};
+  return {hash_text(boot),  hash_text(host.data()), hash_text(domain), hash_text(find_switches()),
+          numbers.launcher, numbers.coordinates};
 }
 
 /// By node, as each one's first rank has it.

@@ -15,7 +15,7 @@ namespace landfall {
 namespace {
 
 /// It takes no lock and no memory, since a signal handler may call write().
-struct Failure {
+struct FailedWrite {
   enum class State { unused, filling, filled };
 
   std::atomic<State> state;
@@ -28,20 +28,20 @@ struct Failure {
   }
 };
 
-using Failures = std::array<Failure, 8>;
+using FailedWrites = std::array<FailedWrite, 8>;
 
-Failures of_libgfortran;
-Failures of_mixed_objects;
+FailedWrites of_libgfortran;
+FailedWrites of_mixed_objects;
 
-void note_failure(Failures& failures, int descriptor, int error) {
+void note_failure(FailedWrites& failures, int descriptor, int error) {
   struct stat file {};
   if (error == EINTR || error == EBADF || descriptor == STDERR_FILENO ||
       ::fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode))
     return;
-  for (Failure& each : failures) {
-    auto state = Failure::State::unused;
-    if (!each.state.compare_exchange_strong(state, Failure::State::filling)) {
-      if (state == Failure::State::filled && each.is_of(file)) return;
+  for (FailedWrite& each : failures) {
+    auto state = FailedWrite::State::unused;
+    if (!each.state.compare_exchange_strong(state, FailedWrite::State::filling)) {
+      if (state == FailedWrite::State::filled && each.is_of(file)) return;
       continue;
     }
     each.error = error;
@@ -51,12 +51,12 @@ void note_failure(Failures& failures, int descriptor, int error) {
     std::array<char, 64> link{};
     fmt::format_to(link.data(), "/proc/thread-self/fd/{}", descriptor);
     std::ignore = ::readlink(link.data(), each.path.data(), each.path.size() - 1);
-    each.state = Failure::State::filled;
+    each.state = FailedWrite::State::filled;
     return;
   }
 }
 
-template <Failures& Record>
+template <FailedWrites& Record>
 ssize_t watched_write(int descriptor, const void* bytes, std::size_t count) {
   const ssize_t result = ::write(descriptor, bytes, count);
   if (result >= 0) return result;
@@ -81,9 +81,9 @@ void watch_writes(const FortranImage& image) {
 
 std::optional<std::string> take_failed_write(std::span<const WrittenUnit> units) {
   std::optional<std::string> loss;
-  for (Failures* failures : {&of_libgfortran, &of_mixed_objects}) {
-    for (Failure& each : *failures) {
-      if (each.state != Failure::State::filled) continue;
+  for (FailedWrites* failures : {&of_libgfortran, &of_mixed_objects}) {
+    for (FailedWrite& each : *failures) {
+      if (each.state != FailedWrite::State::filled) continue;
       const auto has_it = [&](const WrittenUnit& unit) {
         return unit.device == each.device && unit.inode == each.inode;
       };
@@ -93,7 +93,7 @@ std::optional<std::string> take_failed_write(std::span<const WrittenUnit> units)
         loss = fmt::format("cannot flush {}: an earlier write has failed ({})", each.path.data(),
                            std::generic_category().message(each.error));
       }
-      each.state = Failure::State::unused;
+      each.state = FailedWrite::State::unused;
     }
   }
   return loss;

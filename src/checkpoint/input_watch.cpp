@@ -2,11 +2,13 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <poll.h>
 #include <sodium.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <limits>
@@ -87,6 +89,35 @@ std::optional<std::uint64_t> hash_ended_pipe() noexcept {
 /// Before the watch below begins, which would take this look for a read.
 const std::optional<std::uint64_t> kEndedPipe = hash_ended_pipe();
 
+/// Remembers whether the input has ever held a byte, even one that was read at once.
+class ArrivalLatch {
+ public:
+  void arm() {
+    // The kernel refuses this for a pipe that is open both ways. A socket cannot be opened anew.
+    const Fd reader(::open("/proc/self/fd/0", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    iocb request{};
+    request.aio_lio_opcode = IOCB_CMD_POLL;
+    request.aio_fildes = reader ? reader.get() : STDIN_FILENO;
+    request.aio_buf = POLLIN;
+    iocb* requests = &request;
+    is_silent_ = ::syscall(SYS_io_setup, 1, &context_) == 0 &&
+                 ::syscall(SYS_io_submit, context_, 1L, &requests) == 1;
+  }
+
+  bool is_silent() {
+    io_event event{};
+    timespec no_wait{};
+    is_silent_ = is_silent_ &&
+                 ::syscall(SYS_io_getevents, context_, 0L, 1L, &event, &no_wait) >= 0 &&
+                 (event.res & POLLIN) == 0;
+    return is_silent_;
+  }
+
+ private:
+  aio_context_t context_ = 0;
+  bool is_silent_ = false;
+};
+
 /// Follows a pipe or socket from before the program can read it.
 class StreamWatch {
  public:
@@ -98,6 +129,7 @@ class StreamWatch {
     if (!is_stream_) return;
     events_ = ::inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
     watch_ = ::inotify_add_watch(events_, "/proc/self/fd/0", kEvents);
+    if (watch_ < 0) arrivals_.arm();  // An editor may have all of the user's inotify instances.
   }
 
   bool is_stream() const { return is_stream_; }
@@ -126,7 +158,8 @@ class StreamWatch {
  private:
   static constexpr std::uint32_t kEvents = IN_ACCESS | IN_MODIFY;
 
-  std::uint32_t take_events() const {
+  std::uint32_t take_events() {
+    if (arrivals_.is_silent()) return 0;
     // The program may have closed the descriptor, and given its number to a file of its own.
     if (watch_ < 0 || (::inotify_add_watch(events_, "", kEvents) < 0 && errno != ENOENT))
       return kEvents;
@@ -140,6 +173,7 @@ class StreamWatch {
   bool is_stream_ = false;
   int events_ = -1;  ///< Never closed, since a static Job may outlive this.
   int watch_ = -1;
+  ArrivalLatch arrivals_;
   std::mutex mutex_;
   bool has_looked_ = false;
   bool is_all_ = false;  ///< The look saw all that had come until then.

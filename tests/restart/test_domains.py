@@ -32,5 +32,11 @@ class Switches(Neighbours):
     SETTING, RACK = "SLURM_TOPOLOGY_ADDR=top.s$((LANDFALL_NODE % 2)).n$LANDFALL_NODE", (1, 3)
 
 
+class DottedNames(Neighbours):
+    SETTING = ("SLURM_TOPOLOGY_ADDR_PATTERN=switch.switch.node "
+               "SLURM_TOPOLOGY_ADDR=top.s$((LANDFALL_NODE % 3)).n$LANDFALL_NODE.example.org")
+    RACK = (1, 4)  # Without switches, the one would keep the pieces of the other.
+
+
 if __name__ == "__main__":
     main_in_a_sandbox()

@@ -1,5 +1,6 @@
 """Whose the checkpoints on disk are, and which one a restore gets."""
 
+import fcntl
 import itertools
 import lzma
 import os
@@ -126,6 +127,21 @@ class Inputs(InputTest):
         self.assertEqual(list(self.dir.glob("*/*")), [])
 
 
+class UnwatchedInputs(InputTest):
+    def test_without_inotify_a_pipe_that_stays_empty_is_still_no_input(self):
+        limit = ["unshare", "--map-root-user", "sh", "-c",
+                 'echo 0 > /proc/sys/user/max_inotify_instances && exec "$@"', "sh"]
+        if subprocess.run([*limit, "true"], capture_output=True).returncode != 0:
+            self.skipTest("it needs a user namespace with limits of its own")
+        for line in (b"", b"1\n"):
+            job = self.start(*limit, READER, "after", stdin=subprocess.PIPE,
+                             env={"LANDFALL_CHECKPOINT_DIR": str(self.dir)})
+            with job.process.stdin as pipe:
+                job.await_text("joined")
+                pipe.write(line)
+            self.assert_mismatch(job, "LANDFALL_JOB=sea") if line else self.succeeds(job)
+
+
 class FedInputs(InputTest):
     """Under --max-restarts the launcher feeds the pipe."""
 
@@ -175,6 +191,12 @@ class Members(DiskTest):
         self.dir /= "sea"
         self.assertEqual(self.listing(), [(1, "whole")])
         self.assert_refuses("is the own folder of job 'sea'")
+
+    def test_a_lock_that_any_reader_can_take_keeps_no_job_out(self):
+        self.run_saver("--nodes 2 --max-restarts 1", "save=1 unfinished")
+        with next(self.dir.glob("*/*/released")).open() as lease:
+            fcntl.flock(lease, fcntl.LOCK_EX)
+            self.assert_restores(1)
 
     def test_an_empty_variable_is_an_error(self):
         empty = {"LANDFALL_CHECKPOINT_DIR": ""}

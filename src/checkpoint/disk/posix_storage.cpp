@@ -33,6 +33,12 @@ int write_all(int fd, Bytes bytes, bool skips_cache) {
   return 0;
 }
 
+auto whole_file(short type) {
+  struct flock range {};
+  range.l_type = type;
+  return range;
+}
+
 int result_of(const std::error_code& error) {
   errno = error.value();
   return error && errno != ENOENT ? -1 : 0;
@@ -210,13 +216,20 @@ bool PosixStorage::remove_entry(const Path& path) {
 
 void PosixStorage::lock(const Path& file) {
   locked_ = open_as(file, O_RDWR);
-  run("lock", file, [&] { return std::max(::flock(locked_.get(), LOCK_EX | LOCK_NB), 0); });
+  run("lock", file, [&] {
+    ::flock(locked_.get(), LOCK_EX | LOCK_NB);  // Every release looks for this one.
+    auto range = whole_file(F_WRLCK);
+    return std::max(::fcntl(locked_.get(), F_OFD_SETLK, &range), 0);
+  });
 }
 
 bool PosixStorage::is_locked(const Path& file) {
   const Fd fd = open_as(file, O_RDONLY);
   return 1 == run("lock", file, [&] {
-           return ::flock(fd.get(), LOCK_SH | LOCK_NB) < 0 && errno == EWOULDBLOCK ? 1 : 0;
+           if (::flock(fd.get(), LOCK_SH | LOCK_NB) == 0 || errno != EWOULDBLOCK) return 0;
+           // Any user who may read the file can take that lock, but not this one.
+           auto range = whole_file(F_RDLCK);
+           return ::fcntl(fd.get(), F_OFD_GETLK, &range) == 0 && range.l_type == F_UNLCK ? 0 : 1;
          });
 }
 
