@@ -4,6 +4,7 @@ import ctypes
 import fcntl
 import os
 import shutil
+import signal
 import struct
 import subprocess
 from pathlib import Path
@@ -76,6 +77,21 @@ class Sshfs(MountTest):
         self.touch("go")
         self.succeeds(first)
         self.assert_refuses("other command lines", name="")
+
+    def test_a_job_that_wakes_sees_the_claim_of_the_other_machine(self):
+        self.dir = self.machines[0]
+        old = self.saver("--nodes 2", "save=1 wait_for_disk await_file=go save=2 wait_for_disk")
+        old.await_text("the disk has it", 2)
+        writers = self.processes("landfall-writer")
+        self.freeze(writers)
+        self.listing()
+        self.dir = self.machines[1]
+        self.assert_restores(1)
+        self.signal_all(writers, signal.SIGCONT)
+        self.touch("go")
+        self.assertEqual(self.succeeds(old).count("the disk lacks it"), 2, old.text)
+        self.assertIn("a later job has taken over", old.text)
+        self.assertEqual(self.listing(), [(1, "whole")])
 
 
 class PowerCuts(MountTest):
