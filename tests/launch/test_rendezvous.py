@@ -1,6 +1,7 @@
 """Several launchers that meet over loopback, with ranks that use the bootstrap alone."""
 
 import contextlib
+import os
 import random
 import signal
 import socket
@@ -20,6 +21,7 @@ class Relay:
         self.server = socket.create_server(("127.0.0.1", port))
         self.ends = []
         self.doomed = None  # This end is closed when it next sends, and its partner stays open.
+        self.passes_closing = True
         self.is_open = threading.Event()
         self.is_open.set()
         threading.Thread(target=self.accept, args=[target], daemon=True).start()
@@ -45,7 +47,8 @@ class Relay:
                     source.shutdown(socket.SHUT_RDWR)
                     return
                 sink.sendall(data)
-            sink.shutdown(socket.SHUT_WR)
+            if self.passes_closing:
+                sink.shutdown(socket.SHUT_WR)
 
     def break_connections(self):
         for end in list(self.ends):
@@ -355,6 +358,29 @@ class Endings(RendezvousTest):
         (self.folder / "go1").touch()
         for job in jobs:
             self.fails(job, "rank 1 (node 1) exited with status 7")
+
+    def lose_behind_a_proxy_that_stays_open(self, victim, options, kill):
+        relay = Relay(self.port + 1 + victim, self.port)
+        self.addCleanup(relay.close)
+        relay.passes_closing = False
+        jobs = [self.launch(f"--nodes 2 --node-rank {node} --rendezvous 127.0.0.1:{port} {options}",
+                            GATHER, "say=ready", f"await_file=never@{victim}",
+                            env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_MACHINE": str(node)})
+                for node, port in enumerate((self.port, self.port + 1 + victim))]
+        for job in jobs:
+            job.await_text("ready")
+        os.kill(self.processes(kill, machine=victim)[0], signal.SIGKILL)
+        self.fails(jobs[1 - victim], "cannot tell whether", f"lost node {victim}")
+        self.await_end_of_all()
+
+    def test_a_killed_launcher_is_missed_at_once_behind_a_proxy(self):
+        for victim in (0, 1):
+            self.lose_behind_a_proxy_that_stays_open(victim, "--startup-timeout 1h", "landfall")
+
+    def test_one_without_a_last_word_is_missed_in_the_end(self):
+        for victim in (0, 1):
+            self.lose_behind_a_proxy_that_stays_open(victim, "--startup-timeout 10s",
+                                                     "landfall-keeper")
 
     def test_the_loss_of_its_launcher_is_no_success(self):
         jobs = self.start_with_a_late_node(2)

@@ -29,20 +29,28 @@ Guest::Guest(Party party, Meeting meeting, EventLoop& loop)
       join_deadline_(clock_now() + party_.timeout),
       ticket_(draw_ticket()) {}
 
+Guest::~Guest() {
+  if (started_ && connection_) Pulse::stop(*connection_);
+}
+
 Time Guest::give_up_time() const {
   return reached_host() ? join_deadline_ + kHostAllowance : join_deadline_;
 }
 
 Time Guest::deadline() const {
   if (started_)
-    return std::min({doubt_at_, part_ ? missed_at_ : kNever, reached_host() ? kNever : next_call_});
+    return std::min(
+        {doubt_at_, part_ ? missed_at_ : kNever, reached_host() ? next_pulse_ : next_call_});
   return reached_host() ? give_up_time() : std::min(next_call_, give_up_time());
 }
 
 std::vector<Fields> Guest::advance(Time now) {
   std::vector<Fields> messages;
+  next_pulse_ = kNever;
   if (connection_) {
-    messages = connection_->take_messages();
+    for (Fields& fields : connection_->take_messages()) {
+      if (!pulse_.take(fields, *connection_)) messages.push_back(std::move(fields));
+    }
     // Also before the start, or this end would never learn that node 0's has been reset.
     connection_->watch_while_idle(party_.longest_silence());
   }
@@ -159,6 +167,7 @@ void Guest::send(const Fields& fields) {
 
 bool Guest::agree_on_success(Time now) {
   if (!std::exchange(has_said_bye_, true)) send({message::kBye});
+  if (reached_host()) next_pulse_ = pulse_.ask(connection_.value(), party_.longest_silence(), now);
   if (is_lost_) doubt_at_ = std::min(doubt_at_, now + party_.longest_absence());
   return has_succeeded_;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "launcher/rendezvous/endpoint.hpp"
+#include "launcher/rendezvous/pulse.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "launcher/rendezvous/switchboard.hpp"
 
@@ -14,6 +15,7 @@ namespace landfall {
 class Guest final : public Rendezvous {
  public:
   Guest(Party party, Meeting meeting, EventLoop& loop);
+  ~Guest() override;
 
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
@@ -41,6 +43,8 @@ class Guest final : public Rendezvous {
   EventLoop& loop_;
   Switchboard switchboard_;
   std::optional<TlsConnection> connection_;
+  Pulse pulse_;
+  Time next_pulse_ = kNever;
   std::vector<IpAddress> detours_;
   /// It replaces `connection_` only once it has got through, since the network may only be slow.
   std::optional<TlsConnection> detour_;

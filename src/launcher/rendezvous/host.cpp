@@ -18,15 +18,22 @@ Host::Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop&
       .listen(meeting->endpoint, 0, party.nodes, detours_);
 }
 
+Host::~Host() {
+  for (Caller& caller : callers_) {
+    if (caller.node) Pulse::stop(caller.connection);
+  }
+}
+
 Time Host::deadline() const {
   if (!own_messages_.empty()) return {};
-  Time earliest = std::min(hub_.deadline(), give_up_at_);
+  Time earliest = std::min({hub_.deadline(), give_up_at_, next_pulse_});
   for (const auto& [node, due] : absent_)
     earliest = std::min(earliest, hub_.is_gathering() ? due : kNever);
   return earliest;
 }
 
 std::vector<Fields> Host::advance(Time now) {
+  next_pulse_ = kNever;
   if (switchboard_) {
     for (TlsConnection& caller : switchboard_->take_callers())
       callers_.push_back({std::move(caller)});
@@ -55,6 +62,7 @@ void Host::excuse(Duration pause) {
 bool Host::serve(Caller& caller, Time now) {
   if (caller.is_replaced) return false;
   for (const Fields& fields : caller.connection.take_messages()) {
+    if (caller.pulse.take(fields, caller.connection)) continue;
     if (!caller.node && is_message(fields, message::kTicket, 1)) {
       caller.ticket = fields[1];
     } else if (caller.node && is_message(fields, message::kSucceeded, 0)) {
@@ -140,9 +148,12 @@ bool Host::agree_on_success(Time now) {
 void Host::await_lost_guests(Time now) {
   const Time patient_until =
       std::min(std::exchange(give_up_at_, kNever), now + party_.longest_absence());
-  for (const Caller& caller : callers_) {
-    if (caller.node && !hub_.has_finished(*caller.node)) return;
+  for (Caller& caller : callers_) {
+    if (!caller.node || hub_.has_finished(*caller.node)) continue;
+    next_pulse_ =
+        std::min(next_pulse_, caller.pulse.ask(caller.connection, party_.longest_silence(), now));
   }
+  if (next_pulse_ != kNever) return;
   for (const auto& [node, reason] : losses_) {
     if (hub_.has_finished(node)) continue;
     give_up_at_ = patient_until;

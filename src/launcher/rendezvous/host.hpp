@@ -5,6 +5,7 @@
 
 #include "launcher/rendezvous/endpoint.hpp"
 #include "launcher/rendezvous/hub.hpp"
+#include "launcher/rendezvous/pulse.hpp"
 #include "launcher/rendezvous/switchboard.hpp"
 
 namespace landfall {
@@ -14,6 +15,7 @@ class Host final : public Rendezvous {
  public:
   /// Without a meeting this is the job's only launcher, and opens no port.
   Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop& loop);
+  ~Host() override;
 
   Time deadline() const override;
   std::vector<Fields> advance(Time now) override;
@@ -30,6 +32,7 @@ class Host final : public Rendezvous {
     std::optional<int> node{};  ///< Once it has been admitted.
     bool is_replaced = false;   ///< By a newer call of its node.
     std::string ticket{};
+    Pulse pulse{};
   };
 
   /// Returns whether to keep the connection.
@@ -61,6 +64,7 @@ class Host final : public Rendezvous {
   std::map<int, Time> absent_;  ///< With the time from which a gather gives each up.
   std::set<int> informed_;      ///< Of the success.
   Time give_up_at_ = kNever;
+  Time next_pulse_ = kNever;
   Time leave_at_ = kNever;
 };
 

@@ -81,6 +81,11 @@ void TlsConnection::abandon() {
   socket_->end(asio::error::operation_aborted);
 }
 
+void TlsConnection::give_up(std::string reason) {
+  socket_->end(asio::error::operation_aborted);
+  socket_->ending = std::move(reason);
+}
+
 Time TlsConnection::dialed_at() const { return socket_->dialed_at; }
 bool TlsConnection::is_connected() const { return static_cast<bool>(socket_->other_end); }
 

@@ -42,6 +42,8 @@ class TlsConnection {
 
   /// Ends it with a reset, which the other side does not take for the end of this process.
   void abandon();
+  /// Closes it, with this as its ending().
+  void give_up(std::string reason);
 
   /// When the call went to its latest address.
   Time dialed_at() const;

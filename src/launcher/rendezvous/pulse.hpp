@@ -1,0 +1,48 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include "base/format.hpp"
+#include "launcher/rendezvous/rendezvous.hpp"
+#include "launcher/rendezvous/tls_connection.hpp"
+
+namespace landfall {
+
+/// Asks whether the launcher at the other end lives. A proxy may go on answering TCP's own probes.
+class Pulse {
+ public:
+  /// Returns whether the message was for it.
+  bool take(const Fields& fields, TlsConnection& connection) {
+    unanswered_ = 0;
+    if (!is_message(fields, kPulse, 1)) return false;
+    if (fields[1] == kQuestion) connection.send({kPulse, ""});
+    if (fields[1] == kLast) connection.give_up("its launcher has ended");
+    return true;
+  }
+
+  /// While there is nothing else to wait for. Ends the connection after `limit` without an answer.
+  /// Returns when it is due again.
+  Time ask(TlsConnection& connection, Duration limit, Time now) {
+    if (now < next_question_) return next_question_;
+    if (unanswered_++ == kQuestions)
+      connection.give_up(
+          fmt::format("its launcher has not answered for {}", format_duration(limit)));
+    connection.send({kPulse, kQuestion});
+    return next_question_ = now + limit / kQuestions;
+  }
+
+  /// For a launcher that ends before its job has.
+  static void stop(TlsConnection& connection) { connection.send({kPulse, kLast}); }
+
+ private:
+  static constexpr const char* kPulse = "pulse";
+  static constexpr const char* kQuestion = "?";
+  static constexpr const char* kLast = "last";
+  /// Questions count, and not time, so that this launcher's own pause counts nothing.
+  static constexpr int kQuestions = 8;
+
+  Time next_question_;
+  int unanswered_ = 0;
+};
+
+}  // namespace landfall
