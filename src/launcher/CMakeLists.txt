@@ -6,7 +6,7 @@ add_library(landfall_attempts STATIC
   layout.cpp run_id.cpp
   restart/fallback.cpp restart/ledger.cpp restart/ownership.cpp
   restart/dead_links.cpp restart/roster.cpp restart/agreement_followers.cpp restart/agreement_leaving.cpp
-  restart/agreement_pace.cpp restart/agreement_fence.cpp
+  restart/agreement_pace.cpp restart/agreement_fence.cpp restart/agreement_traces.cpp
   restart/agreement_planning.cpp restart/agreement_running.cpp restart/agreement_runs.cpp
   restart/attempt_agreement.cpp restart/planner.cpp restart/roll.cpp restart/status.cpp)
 target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
@@ -19,8 +19,9 @@ add_library(landfall_launcher STATIC
   rendezvous/detours.cpp rendezvous/switchboard.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
   restart/attempt_line.cpp restart/checkpoint_service.cpp restart/folder_keeper.cpp
-  restart/mesh.cpp restart/restarter.cpp
-  restart/data_probe.cpp restart/fence.cpp restart/handover.cpp restart/standard_input.cpp restart/vote_record.cpp)
+  restart/echo_sockets.cpp restart/mesh.cpp restart/restarter.cpp
+  restart/data_probe.cpp restart/fence.cpp restart/handover.cpp restart/standard_input.cpp
+  restart/kept_note.cpp restart/legacy.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_attempts
                                         PRIVATE landfall_disk OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)

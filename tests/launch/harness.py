@@ -22,6 +22,7 @@ STEPPER = str(BIN / "stepping_rank")
 PATIENCE = 60  # Seconds. Only a hang takes this long.
 SKIPPED = 77
 PORTS_OF_A_TEST = 32
+NOTE_FOLDERS = ("/dev/shm", "/var/tmp")
 
 
 def wait_for(condition, what):
@@ -101,10 +102,19 @@ class LaunchTest(unittest.TestCase):
         self.port, claim = reserve_ports()
         self.addCleanup(claim.close)
         # Tests reuse run ids, and an earlier one may have had its launchers killed on these ports.
-        for port in range(self.port, self.port + PORTS_OF_A_TEST):
-            for record in Path("/dev/shm").glob(f"landfall-vote-{os.geteuid()}-{port}-*"):
-                with contextlib.suppress(OSError):
-                    record.unlink()
+        self.remove_notes()
+        self.addCleanup(self.remove_notes)
+
+    def notes(self, port, folder, node="*"):
+        """What launchers leave there for their successors."""
+        return sorted(Path(folder).glob(f"landfall-*-{os.geteuid()}-{port}-{node}-*"))
+
+    def remove_notes(self):
+        for folder in NOTE_FOLDERS:
+            for note in self.notes("*", folder):
+                with contextlib.suppress(OSError, ValueError):
+                    if 0 <= int(note.name.split("-")[3]) - self.port < PORTS_OF_A_TEST:
+                        note.unlink()
 
     def tearDown(self):
         left = {pid: status_of(pid, "Name") for pid in self.processes()}

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 
-from harness import LANDFALL, LaunchTest, main, wait_for
+from harness import BIN, LANDFALL, NOTE_FOLDERS, LaunchTest, main, wait_for
 
 
 def ip(line):
@@ -105,8 +105,9 @@ def main_in_a_sandbox():
         os.environ["PATH"] += ":/usr/sbin:/sbin"  # For nft, which only root has on its path.
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc",
                               "--kill-child", sys.executable, "-B", *sys.argv])
-    for folder in ("/run", "/dev/shm"):
-        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", folder], check=True)
+    for folder in ("/run", *NOTE_FOLDERS):
+        if not BIN.is_relative_to(folder):
+            subprocess.run(["mount", "-t", "tmpfs", "tmpfs", folder], check=True)
     for name, text in (("hosts", ""), ("nsswitch.conf", "hosts: files\n")):
         with open(f"/run/{name}", "w") as own:
             own.write(text)

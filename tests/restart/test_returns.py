@@ -1,9 +1,8 @@
 """Launchers that return get the run's checkpoint, or an error."""
 
 import signal
-from pathlib import Path
 
-from harness import BIN, wait_for
+from harness import BIN, NOTE_FOLDERS, wait_for
 from machines import main_in_a_sandbox
 from test_shutdowns import ShutdownsTest
 
@@ -21,6 +20,18 @@ class ReturnsTest(ShutdownsTest):
             self.signal_all(machine, signal.SIGSTOP)
         for machine in machines:
             self.kill(machine)
+
+    def crash(self, *machines):
+        """All that is left of them is their local disks."""
+        def notes(folder):
+            return [note for machine in machines for note in self.notes(self.PORT, folder, machine)]
+
+        def texts(folder):
+            return {note.read_bytes() for note in notes(folder)}
+        wait_for(lambda: texts("/dev/shm") <= texts("/var/tmp"), "the notes to reach the disk")
+        self.kill_all(*machines)
+        for note in notes("/dev/shm"):
+            note.unlink()
 
     def all_fail(self, reason):
         (self.folder / "go").touch()
@@ -77,8 +88,10 @@ class Reboots(ReturnsTest):
         self.start_job(words=1000)
         self.tell_to_end(1)
         self.await_exits(1)
-        record, = Path("/dev/shm").glob(f"landfall-vote-*-{self.PORT}-1-*")
-        record.unlink()
+        for folder in NOTE_FOLDERS:  # As on a machine without a disk.
+            trace, vote = self.notes(self.PORT, folder, 1)
+            trace.unlink()
+            vote.unlink()
         self.boot_all(*self.line)
         self.all_restore()
 

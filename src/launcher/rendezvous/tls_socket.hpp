@@ -34,7 +34,7 @@ inline constexpr std::chrono::milliseconds kTurnOfAnAddress(1200);
 
 /// Each side greets with this, a mark, and its share of the key. Launchers whose messages differ
 /// must differ here too. It is framed as a TLS record, so that 0.4.0 answers with an alert.
-inline constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 7", 26);
+inline constexpr std::string_view kBanner("\x16\x03\x01\x00\x36landfall rendezvous 8", 26);
 inline constexpr std::size_t kGreetingBytes = kBanner.size() + 1 + KeyExchange::kShareBytes;
 static_assert(kGreetingBytes == 5 + kBanner[4]);
 inline constexpr char kVacancyMark = '-';

@@ -120,6 +120,8 @@ std::vector<ProbeTarget> AttemptAgreement::probe_targets() const {
         self_.phase == LauncherPhase::running && self_.history.place == 0 && place_of(id) < 0;
   }
   if (self_.phase != LauncherPhase::idle) return targets;
+  for (const Status* each : is_moving() ? list_unheard_members() : Launchers())
+    targets.push_back({each->id(), each->data_addresses, each->data_port});
   for (const Status* guide : roster_.guides())
     is_filtered |= std::ranges::count(self_.doubtful, guide->incarnation) > 0;
   for (const Status* guide : roster_.guides()) {
@@ -136,6 +138,7 @@ void AttemptAgreement::note_data_network(ProbeResults results) {
   self_.data_port = results.own_port;
   self_.unreachable = std::move(results.unreachable);
   self_.doubtful = std::move(results.doubtful);
+  answering_ = std::move(results.answering);
   if (!results.is_conclusive || self_.phase != LauncherPhase::idle) return;
   for (const Status* guide : roster_.guides()) {
     if (guide->outlook.survey != 0) has_news_ |= self_.surveys.insert(guide->outlook.survey).second;

@@ -16,6 +16,13 @@ constexpr double kLeastGain = 1.25;
 /// The pace is an average over some seconds, so at first it counts the quick steps of the restore.
 constexpr Duration kWarmUp = std::chrono::seconds(12);
 
+std::string name_launchers(const Launchers& statuses) {
+  std::vector<int> launchers(statuses.size());
+  std::ranges::transform(statuses, launchers.begin(), &Status::launcher);
+  std::ranges::sort(launchers);
+  return name_all("launcher", launchers);
+}
+
 }  // namespace
 
 void AttemptAgreement::note_pace(std::uint64_t steps, double steps_per_second) {
@@ -73,6 +80,40 @@ bool AttemptAgreement::may_move() const {
   return std::ranges::any_of(spares(), [&](int spare) { return !is_bad(plan_.faults, spare); });
 }
 
+Launchers AttemptAgreement::list_unheard_members() const {
+  Launchers unheard;
+  for (const Member& member : last_members_) {
+    const Peer& peer = roster_[member.id()];
+    if (roster_.contains(member.id()) && !peer.is_present && !peer.has_exited())
+      unheard.push_back(&peer.status);
+  }
+  return unheard;
+}
+
+bool AttemptAgreement::is_moving() const {
+  return has_stopped_to_move_ || self_.history.would_undo_move(self_.history.stored);
+}
+
+/// Without the move, the ranks would have run on across a cut of the launchers' own network.
+void AttemptAgreement::await_parted_members(Prospect& prospect) const {
+  if (prospect.plan || prospect.is_outage) return;
+  const auto wait_for = [&](const std::string& trouble) {
+    prospect = {.plan = {}, .obstacle = trouble, .advice = trouble, .is_outage = true};
+  };
+  // Spares wait for as long as members do.
+  for (const Peer* each : roster_.present()) {
+    const Status& status = each->status;
+    if (status.outlook.is_outage && status.history.ballot > self_.history.ballot)
+      return wait_for(status.outlook.advice);
+  }
+  const Launchers unheard = list_unheard_members();
+  const auto answers = [&](const Status* each) {
+    return std::ranges::count(answering_, each->incarnation) > 0;
+  };
+  if (is_moving() && !unheard.empty() && std::ranges::all_of(unheard, answers))
+    wait_for("only the data network reaches " + name_launchers(unheard));
+}
+
 /// Whether no launcher has had word of this member for --step-timeout. One that hears only a
 /// minority cannot tell, since it may be the one that is cut off.
 bool AttemptAgreement::is_long_unheard(const Member& member) const {
@@ -92,6 +133,13 @@ void AttemptAgreement::watch_steps() {
            (peer.is_present && peer.status.is_well() && peer.status.is_stalled) ||
            is_long_unheard(member);
   };
+  const Launchers unheard = is_stalled ? list_unheard_members() : Launchers();
+  set_advice(unheard.empty()
+                 ? ""
+                 : fmt::format("the ranks here have finished no step for {} (--step-timeout), but "
+                               "no word comes from {}",
+                               format_duration(rules_.step_timeout), name_launchers(unheard)),
+             !unheard.empty());
   if (!is_stalled || !std::ranges::all_of(plan_.members, makes_no_step)) return;
   note_failure(fmt::format("no rank has finished a step for {} (--step-timeout)",
                            format_duration(rules_.step_timeout)));

@@ -198,9 +198,12 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
   const bool is_first = prospect.plan && prospect.plan->is_first;
   if (is_first && !unmet_spares().empty()) {
     prospect = {std::nullopt, name_all("spare launcher", unmet_spares()) + " did not join"};
+  } else if (is_first) {
+    heed_traces(prospect);
   }
   if (rules_.has_disk && !prospect.plan && !list_successors(idle, rules_.places).empty())
     prospect = {std::nullopt, "its checkpoint in memory is lost", CheckpointId{}};
+  await_parted_members(prospect);
   // The missing pieces may be with those that wait for another plan.
   if (prospect.is_loss() && others_are_busy) prospect = {std::nullopt, kDisagreement};
   set_advice(others_are_busy ? "" : prospect.advice, prospect.is_outage);
@@ -294,6 +297,7 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
   if (prospect.is_outage) return;
   // Its own reason would now name the launcher that has just left, too.
   if (!others_are_busy && quitter_) return leave_with(quitter_->words);
+  if (prospect.is_final) return give_up({prospect.obstacle});
   if (is_left_over())
     return give_up({"the others may have finished the job without this one", true});
   // Once another has given up, the obstacle would name that launcher and hide the cause.
@@ -434,22 +438,21 @@ void AttemptAgreement::await_members() {
   const Duration to_connect = (launchers() - roster_.succession().standing()) * kHandshakeShare;
   bool is_refused = awake_ - phase_since_ >= rules_.silence + kCallingAgain + to_connect ||
                     self_.interrupted || self_.is_leaving;
-  const auto await = [&](const Member& each) {
+  const auto await = [&](const Member& each, bool has_accepted) {
     const Peer& peer = roster_[each.id()];
+    if (!roster_.expects(each.id())) return;
+    if (has_accepted && (peer.status.is_recorded() || peer.status.history.tag == plan_.tag)) return;
     is_agreed = false;
-    is_refused |= peer.has_exited() || peer.is_silent || peer.status.ballot > each.ballot;
+    is_refused |=
+        peer.has_exited() || peer.is_silent || (!has_accepted && peer.status.ballot > each.ballot);
   };
   for (const Member& member : plan_.members) {
-    if (!roster_.expects(member.id())) continue;
     const Status& status = roster_[member.id()].status;
-    if (status.tag != plan_.tag ||
-        (status.phase == LauncherPhase::idle && status.history.tag != plan_.tag)) {
-      await(member);
-    }
+    await(member, status.tag == plan_.tag &&
+                      (status.phase != LauncherPhase::idle || status.history.tag == plan_.tag));
   }
-  for (const Member& lender : plan_.lenders) {
-    if (roster_.expects(lender.id()) && roster_[lender.id()].status.tag != plan_.tag) await(lender);
-  }
+  for (const Member& lender : plan_.lenders)
+    await(lender, roster_[lender.id()].status.tag == plan_.tag);
   if (is_agreed && !self_.is_leaving) {
     record_start(plan_);
     self_.cause.clear();
@@ -470,7 +473,7 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
                    plan.base,   plan.faults};
   self_.history.paces = plan.paces;
   self_.history.move = plan.move;
-  self_.is_stalled = have_ranks_started_ = false;
+  self_.is_stalled = have_ranks_started_ = has_stopped_to_move_ = false;
   join_run(plan.run, std::make_shared<Roll>(plan.roll));
   self_.newest_ballot = std::max(self_.newest_ballot, plan.ballot);
   note_input(plan.input);

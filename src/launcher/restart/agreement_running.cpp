@@ -57,6 +57,7 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
     history.short_launcher = plan_.members.at(reaping.short_place).launcher;
   history.saw_silence = reaping.saw_silence;
   have_ranks_started_ = reaping.have_started;
+  has_stopped_to_move_ = reaping.have_stopped_to_move;
   // An interface that is down fails the ranks at once, without any silence. Ranks may join around
   // a dead pair, and fail at their first step across it.
   const bool is_failed_trial =
@@ -122,7 +123,7 @@ bool AttemptAgreement::have_all_members_the_roll() const {
   return std::ranges::all_of(plan_.members, [&](const Member& member) {
     const Status& status = roster_[member.id()].status;
     return status.phase == LauncherPhase::running && status.tag == plan_.tag &&
-           status.roll->version() == self_.roll->version();
+           status.is_recorded() && status.roll->version() == self_.roll->version();
   });
 }
 

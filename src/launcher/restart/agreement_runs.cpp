@@ -4,7 +4,6 @@
 #include <tuple>
 #include <utility>
 
-#include "base/hash.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 
 namespace landfall {
@@ -118,10 +117,6 @@ void AttemptAgreement::vote_in(std::uint64_t run) {
   self_.vote.started = std::max(self_.vote.started, self_.history.ballot);
 }
 
-void AttemptAgreement::note_stored(const Checkpoint& stored) {
-  if (stored.exists()) self_.vote.owner = hash_text(stored.owner.name);
-}
-
 void AttemptAgreement::inform_successor() {
   Vote& vote = self_.vote;
   const History& history = self_.history;
@@ -187,6 +182,20 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
   }
   self_.ballot = std::max(self_.ballot, peer.ballot);
   end(peer.phase, peer.cause);
+}
+
+/// A member's last word may not reach every launcher that waits for it.
+void AttemptAgreement::tell_who_knows() {
+  const auto knows = [&](const Member& each) {
+    return has_outcome(roster_[each.id()].status.phase);
+  };
+  const auto says_so = [&](const auto& each) {
+    const Status& status = each.second.status;
+    return status.outlook.members_know && status.history.tag == self_.history.tag;
+  };
+  if (self_.outlook.members_know || last_members_.empty()) return;
+  if (std::ranges::all_of(last_members_, knows) || std::ranges::any_of(roster_.all(), says_so))
+    self_.outlook.members_know = has_news_ = true;
 }
 
 void AttemptAgreement::catch_up() {

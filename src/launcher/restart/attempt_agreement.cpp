@@ -25,6 +25,7 @@ AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials&
       last_advance_(now) {
   self_.vote = credentials.inherited;
   self_.vouches = credentials.vouches;
+  self_.trace = credentials.trace;
 }
 
 int AttemptAgreement::place_of(const LauncherId& id) const {
@@ -67,7 +68,8 @@ bool AttemptAgreement::is_over() const {
     const bool may_be_told = peer.status.run == self_.run && !peer.is_silent;
     // Members learn of a failure by themselves, and may take their whole grace.
     if (has_failed) return may_be_told && peer.status.phase == LauncherPhase::idle;
-    return may_be_told || std::ranges::count(last_members_, id, &Member::id) > 0;
+    return may_be_told ||
+           (!self_.outlook.members_know && std::ranges::count(last_members_, id, &Member::id) > 0);
   });
 }
 
@@ -83,6 +85,7 @@ void AttemptAgreement::receive(Status status) {
   if (is_final(status.phase)) holders_.erase(status.incarnation);
   outsiders_.erase(status.launcher);
   const Status& news = roster_.hear(std::move(status), awake_);
+  hear_trace(news.trace);
   if (is_final(self_.phase)) return;
   remember_run(news);
   note_fate(news);
@@ -179,6 +182,7 @@ void AttemptAgreement::advance(Time now) {
     step();
   } while (self_.phase != before && self_.phase != LauncherPhase::idle);
   inform_successor();
+  keep_trace();
   if (quitter_ && !may_yet_follow_quitter()) quitter_.reset();
   watch_fence();
   self_.outlook.is_on_hold = held_at_ >= awake_ - kLongestHeartbeat;
@@ -193,7 +197,7 @@ void AttemptAgreement::step() {
     first_nodes.push_back(last_members_.front().id());
   roster_.advance(awake_, std::move(first_nodes));
   if (awaits_silence_limit()) hold_wait();
-  if (is_final(self_.phase)) return;
+  if (is_final(self_.phase)) return tell_who_knows();
   judge_whether_all_leave();
   offer_heirs();
   if (self_.is_leaving && !self_.will.is_settled) choose_heir();
@@ -225,7 +229,8 @@ Time AttemptAgreement::deadline() const {
   const bool is_planning = self_.phase == LauncherPhase::idle && plannable_since_;
   const Duration to_heartbeat = announced_at_ + heartbeat_period() - awake_;
   if (self_.phase == LauncherPhase::idle && awake_ == phase_since_) return last_advance_ + 1ms;
-  return last_advance_ + std::min(to_heartbeat, is_planning ? kIdleTick : kBusyTick);
+  return last_advance_ +
+         std::min(to_heartbeat, is_planning || !self_.is_recorded() ? kIdleTick : kBusyTick);
 }
 
 const Status* AttemptAgreement::take_announcement() {

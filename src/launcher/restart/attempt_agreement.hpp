@@ -59,6 +59,7 @@ struct Credentials {
   std::uint64_t incarnation = 0;
   Vote inherited{};      ///< From a predecessor that is proved dead.
   bool vouches = false;  ///< As in Status.
+  Trace trace{};
 };
 
 /// One launcher's part in deciding who runs each attempt, and from which checkpoint. It owns no
@@ -73,10 +74,11 @@ struct Credentials {
 /// to have failed before its ranks left, so no launcher restarts what another takes for finished.
 ///
 /// The owner passes on what has happened, calls advance(), acts on status().phase, records
-/// status().vote, and then sends take_announcement() to every launcher that it can reach.
+/// status().vote and its trace, and then sends take_announcement() to every launcher that it can
+/// reach.
 ///
 /// The agreement_*.cpp files hold the methods for runs, for planning, for a running attempt and
-/// its pace, for followers, and for launchers that leave.
+/// its pace, for followers, for launchers that leave, and for what they leave behind.
 class AttemptAgreement {
  public:
   AttemptAgreement(const AttemptRules& rules, const Credentials& credentials, RunId run_id,
@@ -92,6 +94,7 @@ class AttemptAgreement {
   void note_displaced(const LauncherId& id) { roster_.dismiss(id); }
   /// As in Status.
   void note_lost_name() { self_.has_lost_name = true; }
+  void note_recorded(const Vote& vote);
   /// The whole job is to end.
   void note_interrupt(const std::string& cause);
   /// About the probe_targets() since the last receive().
@@ -108,7 +111,7 @@ class AttemptAgreement {
   /// As in Outlook.
   const std::vector<int>& spares() const;
   void note_input(const InputDigest& input);
-  /// As in History.
+  /// A rank here has stored its piece of that.
   void note_stored(const Checkpoint& stored);
   /// On node 0: whether another attempt here would get the same standard input.
   void note_repeatable_input(bool is_repeatable) { is_input_repeatable_ = is_repeatable; }
@@ -150,6 +153,10 @@ class AttemptAgreement {
   bool is_over() const;
   /// Once it is over: whether the others may go on, and so need its vote from a successor.
   bool may_have_successor() const;
+  /// Once it is over: whether a later launcher with this run id may need status().trace.
+  bool leaves_trace() const;
+  /// Whether attempts have waited too long for the vote to be recorded.
+  bool has_hung_disk() const;
   /// What launchers with other run ids are told of this run.
   Badge::Stage stage() const;
   /// Whether this launcher has no part in the run, and should leave its node rank to a twin.
@@ -164,7 +171,7 @@ class AttemptAgreement {
   bool has_settled_votes() const;
   /// As in Prospect, once the obstacle has lasted for a while.
   std::string advice() const;
-  /// Whether it waits out an outage of the data network, which it does without a limit.
+  /// Whether it waits out an outage of a network, which it does without a limit.
   bool awaits_data_network() const { return outage_since_.has_value(); }
 
  private:
@@ -210,6 +217,7 @@ class AttemptAgreement {
   void note_fate(const Status& status);
   void pardon_leavers();
   void note_quitter(const Status& peer);
+  void tell_who_knows();
   void heed_ending(const Status& peer, bool knew_it);
   void enter(LauncherPhase phase);
   void forget_prospects();
@@ -275,8 +283,15 @@ class AttemptAgreement {
   void wait_to_leave();
   Voters list_proxies() const;
 
+  void hear_trace(const Trace& other);
+  void keep_trace();
+  void heed_traces(Prospect& first) const;
+
   void list_spares();
   void judge_moves();
+  std::vector<const Status*> list_unheard_members() const;
+  bool is_moving() const;
+  void await_parted_members(Prospect& prospect) const;
   bool is_long_unheard(const Member& member) const;
   void watch_steps();
 
@@ -305,6 +320,7 @@ class AttemptAgreement {
   RankProgress progress_ = RankProgress::forming;
   bool has_news_ = true;
   bool job_has_failed_ = false;
+  bool has_stopped_to_move_ = false;  ///< In the attempt of the history.
   bool leaves_with_all_ = false;
   bool is_input_repeatable_ = true;
   bool was_cut_ = false;  ///< In this wait, holders have been missing or the data network down.
@@ -314,6 +330,7 @@ class AttemptAgreement {
   std::optional<Duration> outage_since_;
   std::optional<Quitter> quitter_;
   std::optional<Loan> loan_;
+  Incarnations answering_;  ///< As in ProbeResults.
   Checkpoint last_checkpoint_;
   Prospect last_prospect_;  ///< From before any launcher gave up on this wait.
 
@@ -324,6 +341,7 @@ class AttemptAgreement {
   Duration waiting_since_{};  ///< For an attempt to start, or for news of its end.
   std::optional<Duration> held_at_;
   std::optional<Duration> other_run_at_;
+  Duration recorded_at_{};
   Duration offered_at_{};
   Duration stepped_at_{};
   std::map<std::uint32_t, Sighting> sightings_;  ///< By ballot.

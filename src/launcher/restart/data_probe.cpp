@@ -34,24 +34,21 @@ struct Datagram {
   std::array<std::byte, kSmallestMtu> padding{};
 };
 
-void send_to(const Fd& socket, const Datagram& datagram, std::size_t bytes,
-             const SocketAddress& address) {
-  ::sendto(socket.get(), &datagram, bytes, MSG_DONTWAIT, address.get(), address.size());
-}
-
 }  // namespace
 
 DataProbe::DataProbe(std::uint64_t incarnation, const Settings& settings, const Meeting& meeting)
     : interface_(settings.interface),
       wait_for_fastest_(settings.startup_timeout / 2),
-      detours_(meeting.detours) {
-  IpAddress ip = any_address();
-  if (interface_.empty() && meeting.endpoint.is_local())
-    ip =
-        meeting.endpoint.address.ip().is_v6() ? IpAddress(in6addr_loopback) : IpAddress::loopback();
-  BoundSocket bound = bind_udp(ip);
-  socket_ = std::move(bound.socket);
-  own_ = {{0, incarnation}, {}, bound.port};
+      detours_(meeting.detours),
+      own_{{0, incarnation}, {}} {
+  if (interface_.empty()) {
+    // The job may choose any card.
+    Interface any{"", any_address()};
+    if (meeting.endpoint.is_local())
+      any.address = meeting.endpoint.address.ip().is_v6() ? IpAddress(in6addr_loopback)
+                                                          : IpAddress::loopback();
+    sockets_.bind({any});
+  }
   find_own_addresses();
 }
 
@@ -59,7 +56,9 @@ void DataProbe::find_own_addresses() {
   if (interface_.empty()) return;
   const std::vector<Interface> named = find_named(list_interfaces(), interface_);
   // If they have vanished, the others find that at their last addresses.
-  if (!named.empty()) own_.addresses.clear();
+  if (named.empty()) return;
+  sockets_.bind(named);
+  own_.addresses.clear();
   for (const Interface& each : named) own_.addresses.push_back(each.address);
 }
 
@@ -69,7 +68,7 @@ void DataProbe::ask(const ProbeTarget& target) const {
                             interface_.empty() ? detours_.megabits_towards(ip) : 0};
     // The engines need the larger size, unless a route or ICMP names less.
     for (const int bytes : {kSmallestMtu - ip.header_bytes(), kLeastSize})
-      send_to(socket_, question, bytes, {ip, target.port});
+      sockets_.send(std::as_bytes(std::span(&question, 1)).first(bytes), {ip, target.port});
   }
 }
 
@@ -116,12 +115,16 @@ void DataProbe::advance(const std::vector<ProbeTarget>& targets, bool is_needed,
 }
 
 void DataProbe::receive(Time now) {
+  for (const int socket : sockets_.each_fd()) receive_on(socket, now);
+}
+
+void DataProbe::receive_on(int socket, Time now) {
   for (int count = 0; count < kMostDatagramsPerTurn; ++count) {
     Datagram datagram;
     SocketAddress sender;
     socklen_t size = sizeof sender;
-    const auto bytes =
-        ::recvfrom(fd(), &datagram, sizeof datagram, MSG_TRUNC | MSG_DONTWAIT, sender.get(), &size);
+    const auto bytes = ::recvfrom(socket, &datagram, sizeof datagram, MSG_TRUNC | MSG_DONTWAIT,
+                                  sender.get(), &size);
     if (bytes < 0) return;
     if (bytes < kLeastSize || bytes > kSmallestMtu) continue;
     if (datagram.asker == own_.id.incarnation) {
@@ -141,7 +144,7 @@ void DataProbe::receive(Time now) {
       if (is_full || peer.is_doubtful()) peer.next_question = now + kQuestionPeriod;
       if (is_full && peer.target.kind != ProbeTarget::Kind::connected) peer.next_question = kNever;
     } else if (datagram.answerer == own_.id.incarnation) {
-      send_to(socket_, datagram, bytes, sender);
+      ::sendto(socket, &datagram, bytes, MSG_DONTWAIT, sender.get(), sender.size());
     }
   }
 }
@@ -161,10 +164,11 @@ bool DataProbe::Peer::is_doubtful() const {
 
 ProbeResults DataProbe::results() const {
   ProbeResults results{
-      .own_addresses = own_.addresses, .own_port = own_.port, .is_conclusive = is_needed_};
+      .own_addresses = own_.addresses, .own_port = sockets_.port(), .is_conclusive = is_needed_};
   for (const auto& [incarnation, peer] : peers_) {
     if (!peer.is_present) continue;
     if (peer.is_unreachable()) results.unreachable.push_back(incarnation);
+    if (peer.has_answered && !peer.is_unreachable()) results.answering.push_back(incarnation);
     if (peer.is_doubtful()) results.doubtful.push_back(incarnation);
     const bool is_open =
         !peer.was_asked || (peer.unanswered_in_full > 0 && peer.unanswered_in_full <= kTries);

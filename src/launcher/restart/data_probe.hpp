@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "base/fd.hpp"
 #include "base/time.hpp"
 #include "launcher/rendezvous/endpoint.hpp"
+#include "launcher/restart/echo_sockets.hpp"
 #include "launcher/restart/status.hpp"
 #include "settings/settings.hpp"
 
@@ -29,7 +29,7 @@ class DataProbe {
   void advance(const std::vector<ProbeTarget>& targets, bool is_needed, Time now);
   /// Answers questions, and takes in answers. advance() does so too.
   void receive(Time now);
-  int fd() const { return socket_.get(); }
+  int fd() const { return sockets_.fd(); }
   Time deadline() const;
   std::size_t targets() const { return peers_.size(); }
 
@@ -54,13 +54,14 @@ class DataProbe {
   };
 
   bool is_asked(const Peer& peer) const;
+  void receive_on(int socket, Time now);
   void find_own_addresses();
   void ask(const ProbeTarget& target) const;
 
   std::string interface_;
   Duration wait_for_fastest_;
   Detours detours_;
-  Fd socket_;
+  EchoSockets sockets_;
   ProbeTarget own_;
   std::map<std::uint64_t, Peer> peers_;  ///< By incarnation.
   bool is_needed_ = false;

@@ -36,7 +36,8 @@ Prospect plan_without_memory(const Prospect& loss, const std::vector<const Statu
   for (const Status* each : successors) {
     theirs.ballot = each->vote.ran;
     theirs.restarts = each->vote.restarts;
-    if (each->vote.owner != 0) theirs.stored.names.insert(each->vote.owner);
+    const Trace& trace = each->trace;
+    if (trace.run == each->vote.run) theirs.stored.names.merge(std::set(trace.names));
   }
   for (const Status* each : idle) {
     forget(copies.emplace_back(*each).history);

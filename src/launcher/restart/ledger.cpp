@@ -32,6 +32,7 @@ void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
   Entry& entry = entries_[{checkpoint.id, true}];
   entry.origin = checkpoint.origin();
   entry.place = place_;
+  if (note_stored_) note_stored_(checkpoint);
   entry.by_rank[rank] = std::move(deposit);
   if (is_whole(entry) && stored_.id < checkpoint.id) stored_ = checkpoint;
 }

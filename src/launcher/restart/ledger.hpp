@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -31,6 +32,8 @@ class Ledger {
   Ledger(const JobLayout& layout, int places) : layout_(layout), places_(places) {}
 
   void begin_attempt(int place, const Checkpoint& base = {});
+  /// It is called before the rank hears that its piece is held.
+  void on_store(std::function<void(const Checkpoint&)> note) { note_stored_ = std::move(note); }
   void store(int rank, const Checkpoint& checkpoint, Deposit deposit);
   /// Gives up all earlier checkpoints, and returns what they held.
   std::vector<Deposit> confirm(const CheckpointId& id);
@@ -65,6 +68,7 @@ class Ledger {
   int places_;
   int place_ = 0;
   Checkpoint stored_;
+  std::function<void(const Checkpoint&)> note_stored_;
   std::map<Key, Entry> entries_;
 };
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "landfall/error.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -409,6 +410,19 @@ void Mesh::learn_addresses(const Fields& directory, IpAddress sender_address) {
     if (is_news && address)
       addresses_[id] = {address->is_loopback() ? sender_address : *address, directory[at + 3]};
   }
+}
+
+std::string Mesh::directory() const {
+  Fields directory{kDirectory};
+  // None counts as heard, so that these never take the place of newer addresses.
+  for (const auto& [id, address] : addresses_) add_entry(directory, id, kNever);
+  return pack(directory);
+}
+
+void Mesh::recall(const std::string& directory) try {
+  learn_addresses(unpack(directory), IpAddress::loopback());
+} catch (const Error&) {
+  // A crash has torn it.
 }
 
 void Mesh::spread_addresses(Time now) {

@@ -51,6 +51,11 @@ class Mesh {
   /// Gives what is still unsent a moment to go out, and hangs up.
   void finish();
 
+  /// Where the launchers that it knows are, for a successor's recall().
+  std::string directory() const;
+  /// Without launcher 0, a launcher at a new address has no other way to meet the rest.
+  void recall(const std::string& directory);
+
   std::size_t lines() const { return lines_.size(); }
   /// The address that last led to it, and then its detours. Empty if none is known.
   std::vector<IpAddress> ways_to(const LauncherId& id) const;

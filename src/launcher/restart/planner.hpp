@@ -19,6 +19,7 @@ struct Prospect {
   /// They hold a checkpoint, and only the data network keeps them from running.
   bool is_outage = false;
   std::optional<AttemptPlan> trial{};  ///< A plan that ignores the outage.
+  bool is_final = false;               ///< No wait can remove the obstacle.
 
   bool is_loss() const { return lost.has_value(); }
 };

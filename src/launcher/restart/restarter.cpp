@@ -17,8 +17,8 @@
 #include "launcher/restart/data_probe.hpp"
 #include "launcher/restart/fence.hpp"
 #include "launcher/restart/handover.hpp"
+#include "launcher/restart/legacy.hpp"
 #include "launcher/restart/standard_input.hpp"
-#include "launcher/restart/vote_record.hpp"
 #include "launcher/supervisor.hpp"
 
 namespace landfall {
@@ -75,9 +75,9 @@ Launch at_place(Launch launch, int place) {
   return launch;
 }
 
-std::optional<VoteRecord> open_record(const Launch& launch, const std::optional<Meeting>& meeting) {
+std::optional<Legacy> open_legacy(const Launch& launch, const std::optional<Meeting>& meeting) {
   if (!meeting || !launch.seat) return std::nullopt;
-  return std::make_optional<VoteRecord>(ntohs(meeting->endpoint.address.port()), launch.seat->node);
+  return std::make_optional<Legacy>(*meeting, launch.seat->node, clock_now());
 }
 
 std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules) {
@@ -100,12 +100,13 @@ class Restarter {
         loop_(loop),
         signals_(signals),
         rules_(rules_for(launch, settings)),
-        record_(open_record(launch, meeting)),
+        legacy_(open_legacy(launch, meeting)),
         agreement_(rules_,
                    {.launcher = launch.seat ? launch.seat->node : 0,
                     .incarnation = draw_incarnation(),
-                    .inherited = record_ ? record_->vote() : Vote{},
-                    .vouches = launch.restarts.predecessor_is_dead},
+                    .inherited = legacy_ ? legacy_->vote() : Vote{},
+                    .vouches = launch.restarts.predecessor_is_dead,
+                    .trace = legacy_ ? legacy_->trace() : Trace{}},
                    launch.seat ? launch.seat->run : RunId{}, clock_now()),
         input_(settings.startup_timeout, meeting ? kShutdownSpread : 0s),
         checkpoints_(launch.layout, rules_.places, input_) {
@@ -120,14 +121,17 @@ class Restarter {
     mesh_.emplace(party, agreement_.status().incarnation, *meeting, loop);
     probe_.emplace(agreement_.status().incarnation, settings, *meeting);
     handover_.emplace(*mesh_, agreement_, checkpoints_);
+    checkpoints_.ledger().on_store([this](const Checkpoint& stored) {
+      agreement_.note_stored(stored);
+      if (legacy_) legacy_->keep(agreement_.status().trace);
+    });
   }
 
   int run() {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
     if (mesh_ && phase() == LauncherPhase::succeeded) take_leave();
-    if (record_ && agreement_.status().run != 0 && !agreement_.may_have_successor())
-      record_->remove();
-    record_.reset();  // Before the port is free for that one.
+    if (legacy_) legacy_->close(agreement_);
+    legacy_.reset();  // Before the port is free for a successor.
     if (mesh_) mesh_->finish();
     if (phase() == LauncherPhase::succeeded) {
       disk::confirm(marks_, disk::patience_of(settings_));
@@ -207,7 +211,9 @@ class Restarter {
     if (attempt_) supervise(now);
     agreement_.advance(now);
     if (attempt_ && mesh_) attempt_->fence.advance(now);
-    if (record_) record_->write(agreement_.status().vote);
+    if (legacy_ && mesh_)
+      legacy_->advance(agreement_, *mesh_, attempt_ && attempt_->supervisor.has_started_ranks(),
+                       now);
     give_advice(now);
     // As a node's keeper does. The kernel hangs up on a stopped group once its last rank is gone.
     if (agreement_.status().run != 0 && phase() == LauncherPhase::idle && ::getpgrp() != ::getpid())
@@ -382,7 +388,6 @@ class Restarter {
     Supervisor& supervisor = attempt_->supervisor;
     const Outcome& outcome = supervisor.outcome();
     if (!attempt_->is_reaped) supervisor.advance(now);
-    agreement_.note_stored(checkpoints_.ledger().stored());
     follow_pace(now);
     if (agreement_.status().history.place == 0) serve_node_0();
     const bool may_cancel =
@@ -470,7 +475,7 @@ class Restarter {
   EventLoop& loop_;
   KeeperSignals& signals_;
   AttemptRules rules_;
-  std::optional<VoteRecord> record_;
+  std::optional<Legacy> legacy_;
   AttemptAgreement agreement_;
   StandardInput input_;
   CheckpointService checkpoints_;

@@ -27,7 +27,6 @@ struct Vote {
   std::uint32_t ran = 0;
   int restarts = 0;
   std::array<std::uint32_t, 2> roll{};  ///< The newest version that it knew.
-  std::uint64_t owner = 0;              ///< A hash of the name of its last checkpoint, if any.
 
   bool operator==(const Vote&) const = default;
 };

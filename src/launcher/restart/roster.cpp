@@ -56,7 +56,9 @@ void Roster::dismiss(const LauncherId& id) {
   note_gone(id);
   Status& status = peers_[id].status;
   // An heir to its vote may yet prove it dead.
-  status.vote = std::exchange(status, {}).vote;
+  Status blank;
+  blank.vote = status.vote;
+  status = std::move(blank);
 }
 
 void Roster::forget_fates() {

@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_passed, is_sh
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, copy_of)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, origin, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started, ran, restarts, roll, owner)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started, ran, restarts, roll)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trace, run, ballot, ended, names)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
@@ -32,16 +33,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, addresses, port, kind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, allows_move, oldest_ranks,
-                                   is_outvoted, is_on_hold, awaits_other_run, is_outage, advice,
-                                   last_words, targets, survey)
+                                   is_outvoted, members_know, is_on_hold, awaits_other_run,
+                                   is_outage, advice, last_words, targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, is_stranded, offers,
                                    all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_stalled, is_in_doubt, has_lost_name, vote, proxies, vouches,
-                                   will, history, inherited_histories, input, holdings, heard,
-                                   unreachable, doubtful, data_addresses, data_port, cause,
-                                   newcomers, surveys, outlook)
+                                   is_stalled, is_in_doubt, has_lost_name, vote, recorded, trace,
+                                   proxies, vouches, will, history, inherited_histories, input,
+                                   holdings, heard, unreachable, doubtful, data_addresses,
+                                   data_port, cause, newcomers, surveys, outlook)
 
 namespace {
 

@@ -228,6 +228,7 @@ struct ProbeResults {
   /// The others that do not answer in full size, which may be for a firewall or for fragments.
   Incarnations doubtful{};
   bool is_conclusive = false;  ///< Every target has answered, or has had its time.
+  Incarnations answering{};
 };
 
 /// What a launcher that hears all others concludes, for those that do not.
@@ -240,7 +241,8 @@ struct Outlook {
   // At any time.
   /// The first ballot of which ranks may still run somewhere, as far as it knows.
   std::uint32_t oldest_ranks = UINT32_MAX;
-  bool is_outvoted = false;  ///< Those that it does not hear have the votes for another attempt.
+  bool is_outvoted = false;   ///< Those that it does not hear have the votes for another attempt.
+  bool members_know = false;  ///< Every member of the last attempt has shown the outcome.
   // Between attempts.
   bool is_on_hold = false;        ///< This time does not count towards giving up.
   bool awaits_other_run = false;  ///< The same, for launchers that have joined no run.
@@ -260,6 +262,17 @@ struct Will {
   // What a launcher that is no follower concludes for all.
   std::map<std::uint64_t, LauncherId> offers;  ///< Heirs for those that leave and have none.
   bool all_leave = false;  ///< None stays, and no successor is awaited. So the job ends.
+};
+
+/// What a machine remembers of the last run with this run id, even once its launcher is dead.
+struct Trace {
+  std::uint64_t run = 0;
+  std::uint32_t ballot = 0;  ///< Of its newest attempt.
+  /// Of the last attempt after which a launcher has told the user that the run was over.
+  std::uint32_t ended = 0;
+  std::set<std::uint64_t> names{};  ///< As in Checkpoint.
+
+  bool has_ended() const { return ended != 0 && ended >= ballot; }
 };
 
 /// A launcher's whole state, so that each one replaces the last and any may be lost.
@@ -284,6 +297,9 @@ struct Status {
   bool is_in_doubt = false;    ///< It has left a job that may have succeeded.
   bool has_lost_name = false;  ///< It is launcher 0, and the rendezvous name points elsewhere now.
   Vote vote;
+  Vote
+      recorded;  ///< The oldest state of that vote that a successor may find after a crash, if any.
+  Trace trace;
   Voters proxies;  ///< The vote of the other of two members, if that has left in good order.
   std::shared_ptr<const Roll> roll = std::make_shared<Roll>();  ///< The newest it has heard of.
   bool vouches = false;  ///< The operator has said that every replaced launcher is dead.
@@ -320,6 +336,8 @@ struct Status {
     return run == 0 && some_run != 0 && heard_of_run == some_run &&
            phase <= LauncherPhase::accepted && (ballot == 0 || vote.run == some_run);
   }
+  /// Whether no successor can have its vote without knowing what that was used for.
+  bool is_recorded() const { return recorded.run != vote.run || recorded == vote; }
   bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
 
   /// Of the last attempt that it was in, or has inherited.

@@ -365,7 +365,7 @@ TEST(Pairs, CastALeaversVoteOnlyOnce) {
 }
 
 /// Launcher 0 sees the same if launcher 1 is cut off, and runs with a twin.
-TEST(KnownIssues, APairDoesNotOutliveACrashOfMachine1Unaided) {
+TEST(KnownIssues, APairDoesNotReplaceMachine1Unaided) {
   Job job(5, false, 2, 0);
   job.kill(1);
   fail_with_checkpoint(job, 0);
@@ -375,7 +375,7 @@ TEST(KnownIssues, APairDoesNotOutliveACrashOfMachine1Unaided) {
 }
 
 /// Launcher 0 sees the same if launcher 1 went on with the spare's successor before both died.
-TEST(KnownIssues, APairWithADeadSpareDoesNotOutliveACrash) {
+TEST(KnownIssues, APairWithADeadSpareReplacesNoMachine) {
   Job job(5, false, 2, 1);
   for (const int rank : {2, 1}) job.kill(rank);
   fail_with_checkpoint(job, 0);
@@ -398,10 +398,10 @@ TEST(KnownIssues, ACheckpointThatAllSurvivorsStoredHidesTheOneBefore) {
 }
 
 /// They know just what the launchers of a new job would.
-TEST(KnownIssues, LaunchersThatAreAllNewBeginAfresh) {
+TEST(KnownIssues, LaunchersThatAllLackATraceBeginAfresh) {
   Job job(5, false, 2, 0);
   for (const int rank : {0, 1}) {
-    job.launchers[rank].note_stored(kSaved);
+    job.launchers[rank].note_stored({.id = {1, 1}, .names = {7}});
     job.kill(rank);
     job.boot(rank);
   }

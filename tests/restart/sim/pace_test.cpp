@@ -184,6 +184,18 @@ TEST(StepTimeout, IsNotCalledByALauncherThatAloneMissesTheSteps) {
   for (const int each : job.members()) EXPECT_EQ(job.phase(each), LauncherPhase::running);
 }
 
+TEST(SlowMachines, EndNoJobWhoseLaunchersArePartedAtTheMove) {
+  PacedJob job;
+  job.join();
+  job.is_lost = [](const Status&, int) { return true; };
+  for (AttemptAgreement& each : job.launchers) each.note_data_network({.answering = {1, 2, 3}});
+  job.end_attempt(job.new_checkpoint(), 1);
+  job.run_for(2 * job.rules.patience);
+  job.cut_off(-1);
+  job.run_for(10s);
+  EXPECT_TRUE(job.launchers[0].has_settled_votes()) << job.launchers[0].status().cause;
+}
+
 // These show the README's known issues.
 
 TEST(KnownIssues, AHangGoesUnnoticedWhileNoLaunchersAreInTouch) {
@@ -202,7 +214,7 @@ TEST(KnownIssues, TheStepsOfAnUnheardNodeDoNotCount) {
   EXPECT_EQ(job.phase(0), LauncherPhase::ending);
 }
 
-TEST(KnownIssues, LaunchersThatArePartedJustBeforeAMoveGiveUp) {
+TEST(KnownIssues, LaunchersThatArePartedAtAMoveGiveUpIfNoEchoPasses) {
   PacedJob job;
   job.join();
   job.is_lost = [](const Status&, int) { return true; };

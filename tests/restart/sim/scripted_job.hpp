@@ -26,8 +26,10 @@ struct Job {
   /// On the machine of that one, whose vote it inherits.
   void boot_successor(int index) {
     const Status& old = launchers[index].status();
-    launchers.emplace_back(rules, Credentials{old.launcher, launchers.size() + 1, old.vote}, run_id,
-                           now);
+    const Trace trace = launchers[index].leaves_trace() ? old.trace : Trace{};
+    launchers.emplace_back(rules,
+                           Credentials{old.launcher, launchers.size() + 1, old.vote, false, trace},
+                           run_id, now);
   }
 
   void kill(int index) {

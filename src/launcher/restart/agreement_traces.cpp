@@ -1,0 +1,96 @@
+// What outlasts a launcher on its machine: the trace of its run, and the record of its vote.
+
+#include <algorithm>
+#include <utility>
+
+#include "launcher/restart/attempt_agreement.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr const char* kLostRun =
+    "this run has had a checkpoint and does not begin afresh, but no launcher that held it came "
+    "back";
+/// Well within the usual --startup-timeout, so that a spare can still step in.
+constexpr Duration kLongestRecording = std::chrono::seconds(30);
+
+}  // namespace
+
+void AttemptAgreement::note_recorded(const Vote& vote) {
+  has_news_ |= std::exchange(self_.recorded, vote) != vote;
+}
+
+bool AttemptAgreement::has_hung_disk() const { return awake_ - recorded_at_ > kLongestRecording; }
+
+void AttemptAgreement::note_stored(const Checkpoint& stored) {
+  self_.trace.names.insert(stored.names.begin(), stored.names.end());
+}
+
+void AttemptAgreement::hear_trace(const Trace& other) {
+  Trace& trace = self_.trace;
+  if (other.run != trace.run) return;
+  trace.ended = std::max(trace.ended, other.ended);
+  trace.names.insert(other.names.begin(), other.names.end());
+}
+
+void AttemptAgreement::keep_trace() {
+  // Ranks that are running need no disk.
+  if (self_.is_recorded() || progress_ != RankProgress::forming ||
+      self_.phase > LauncherPhase::running)
+    recorded_at_ = awake_;
+  Trace& trace = self_.trace;
+  if (self_.run == 0) return;
+  if (trace.run != self_.run) trace = {self_.run};
+  trace.ballot = std::max(trace.ballot, self_.newest_ballot);
+  note_stored(self_.history.stored);
+  if (!is_final(self_.phase)) return;
+  // One that was left out of an attempt gives up only for itself.
+  if (self_.phase != LauncherPhase::left) {
+    trace.ended = trace.ballot;
+  } else if (self_.has_given_up() || leaves_with_all_ || last_checkpoint_.exists()) {
+    trace.ended = std::max(trace.ended, self_.known_ballot());
+  }
+}
+
+/// Machines that have missed the end of the run learn of it from those that the next run meets.
+bool AttemptAgreement::leaves_trace() const {
+  const Trace& trace = self_.trace;
+  if (self_.run == 0) return !self_.cause.starts_with(kLostRun);
+  if (!trace.has_ended()) return true;
+  const auto may_have_missed_it = [](const auto& each) {
+    return !each.second.is_present && !each.second.status.trace.has_ended();
+  };
+  return !trace.names.empty() &&
+         (trace.ballot > 1 || std::ranges::any_of(roster_.all(), may_have_missed_it));
+}
+
+/// `first` is a first plan, of launchers that have met none from an earlier attempt.
+void AttemptAgreement::heed_traces(Prospect& first) const {
+  std::map<std::uint64_t, std::uint32_t> ended;
+  for (const auto& [id, peer] : roster_.all()) {
+    const Trace& trace = peer.status.trace;
+    ended[trace.run] = std::max(ended[trace.run], trace.ended);
+  }
+  std::set<std::uint64_t> names;
+  std::set<int> successors;
+  for (const auto& [id, peer] : roster_.all()) {
+    const Trace& trace = peer.status.trace;
+    if (peer.status.run != 0 || trace.ballot <= ended[trace.run]) continue;
+    names.insert(trace.names.begin(), trace.names.end());
+    if (peer.status.vote.run == trace.run) successors.insert(id.launcher);
+  }
+  if (names.empty()) return;
+  if (rules_.has_disk) {
+    // The restore then fails if the folder has nothing.
+    first.plan.value().base.names = names;
+    return;
+  }
+  first = {.plan = {},
+           .obstacle = kLostRun,
+           .advice =
+               "no launcher that held this run's checkpoint is heard. To begin afresh, give all a "
+               "new --run-id",
+           .is_final = std::ssize(successors) == launchers()};
+}
+
+}  // namespace landfall

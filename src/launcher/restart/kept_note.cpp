@@ -1,0 +1,114 @@
+#include "launcher/restart/kept_note.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/hash.hpp"
+#include "launcher/own_files.hpp"
+
+namespace landfall {
+namespace {
+
+constexpr std::chrono::seconds kLongestSyncAtExit(2);
+
+/// /dev/shm may lie on a disk, where a crash would leave an outdated file.
+std::uint64_t hash_of_boot() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return hash_text(boot);
+}
+
+std::string read_all(const std::shared_ptr<const Fd>& file) {
+  struct stat status {};
+  if (!file || ::fstat(file->get(), &status) < 0) return "";
+  std::string text(status.st_size, '\0');
+  return ::pread(file->get(), text.data(), text.size(), 0) == status.st_size ? text : "";
+}
+
+bool overwrite(const Fd& file, const std::string& text) {
+  return ::pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text) &&
+         ::ftruncate(file.get(), std::ssize(text)) == 0;
+}
+
+}  // namespace
+
+KeptNote::File::File(const std::string& prefix) {
+  const std::vector<std::string> found = find_own_files(prefix + "-*");
+  name = found.empty() ? prefix + "-XXXXXX" : found.front();
+  Fd file(found.empty() ? ::mkostemp(name.data(), O_CLOEXEC)
+                        : ::open(name.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status {};
+  // The last holder may have removed it between the opening and the lock.
+  if (file && ::lockf(file.get(), F_TLOCK, 0) == 0 && ::fstat(file.get(), &status) == 0 &&
+      status.st_uid == ::geteuid() && status.st_nlink != 0) {
+    fd = std::make_shared<Fd>(std::move(file));
+  }
+  is_withheld = !fd && !found.empty();
+}
+
+void KeptNote::File::remove() {
+  if (fd && (::unlink(name.c_str()) == 0 || errno == ENOENT)) fd.reset();
+}
+
+KeptNote::KeptNote(const std::string& name)
+    : in_memory_(fmt::format("/dev/shm/{}-{:016x}", name, hash_of_boot())),
+      on_disk_("/var/tmp/" + name) {
+  // To go on with one file would leave the other outdated.
+  if (in_memory_.is_withheld || on_disk_.is_withheld) {
+    for (File* each : {&in_memory_, &on_disk_}) {
+      each->remove();
+      each->fd.reset();
+    }
+  }
+  synced_ = syncing_ = read_all(on_disk_.fd);
+  // The predecessor may have died before it could.
+  if (!synced_.empty()) ::fsync(on_disk_.fd->get());
+  text_ = read_all(in_memory_.fd);
+  if (text_.empty()) write(synced_);
+}
+
+KeptNote::~KeptNote() {
+  if (text_.empty()) {
+    for (File* each : {&on_disk_, &in_memory_}) each->remove();
+    return;
+  }
+  await_sync(kLongestSyncAtExit);
+  copy_to_disk();
+  await_sync(kLongestSyncAtExit);
+}
+
+void KeptNote::write(std::string text) {
+  if (text == text_) return;
+  text_ = std::move(text);
+  if (in_memory_.fd && !overwrite(*in_memory_.fd, text_)) in_memory_.remove();
+}
+
+void KeptNote::copy_to_disk() try {
+  await_sync({});
+  if (!on_disk_.fd || sync_.valid() || synced_ == text_) return;
+  std::packaged_task<bool()> task([file = on_disk_.fd, text = text_] {
+    return overwrite(*file, text) && ::fsync(file->get()) == 0;
+  });
+  std::future<bool> is_synced = task.get_future();
+  std::thread(std::move(task)).detach();
+  sync_ = std::move(is_synced);
+  syncing_ = text_;
+} catch (const std::system_error&) {
+  // There is no thread to be had now, and the next call tries again.
+}
+
+void KeptNote::await_sync(std::chrono::milliseconds longest) {
+  if (!sync_.valid() || sync_.wait_for(longest) != std::future_status::ready) return;
+  if (sync_.get()) {
+    synced_ = syncing_;
+    return;
+  }
+  on_disk_.remove();
+  if (!on_disk_.fd) synced_ = syncing_ = "";
+}
+
+}  // namespace landfall

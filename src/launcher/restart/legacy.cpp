@@ -1,0 +1,123 @@
+#include "launcher/restart/legacy.hpp"
+
+#include <fmt/format.h>
+#include <sys/utsname.h>
+
+#include <filesystem>
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "base/bytes.hpp"
+#include "base/hash.hpp"
+
+namespace landfall {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kLookPeriod = std::chrono::seconds(1);
+
+/// A reboot changes none of this. A copy of the machine has other cards, and a container on it
+/// another network namespace.
+std::string describe_machine() {
+  utsname names{};
+  ::uname(&names);
+  std::error_code ignored;
+  std::set<std::string> cards;
+  for (const fs::path& card : fs::directory_iterator("/sys/class/net", ignored)) {
+    std::string address;
+    if (fs::exists(card / "device", ignored) && std::ifstream(card / "address") >> address)
+      cards.insert(address);
+  }
+  return fmt::format("{} {} {}", names.nodename, fmt::join(cards, ","),
+                     fs::read_symlink("/proc/self/ns/net", ignored).string());
+}
+
+/// Projects that share a machine do not know each other's run ids.
+std::string describe_run(const RunId& run) {
+  std::error_code ignored;
+  return pack({run.text, fs::current_path(ignored)});
+}
+
+std::string name_note(std::string_view kind, const Meeting& meeting, int launcher,
+                      const std::string& subject) {
+  return fmt::format("landfall-{}-{}-{}-{}-{:016x}", kind, ::geteuid(),
+                     ntohs(meeting.endpoint.address.port()), launcher, hash_text(subject));
+}
+
+Vote vote_in(std::string_view text) {
+  Bytes bytes = std::as_bytes(std::span(text));
+  return take<Vote>(bytes).value_or(Vote{});
+}
+
+std::string text_of(const Vote& vote) {
+  static_assert(std::has_unique_object_representations_v<Vote>);
+  return {reinterpret_cast<const char*>(&vote), sizeof vote};
+}
+
+std::string line_of(const Trace& trace) {
+  return fmt::format("{} {} {} {};\n", trace.run, trace.ballot, trace.ended,
+                     fmt::join(trace.names, " "));
+}
+
+}  // namespace
+
+Legacy::Legacy(const Meeting& meeting, int launcher, Time now)
+    : vote_(name_note("vote", meeting, launcher, describe_machine())),
+      trace_(name_note("run", meeting, launcher, describe_run(meeting.run))),
+      directory_(trace_.text().substr(trace_.text().find('\n') + 1)),
+      next_look_(now + kLookPeriod) {}
+
+Vote Legacy::vote() const { return vote_in(vote_.text()); }
+
+Trace Legacy::trace() const {
+  Trace trace;
+  std::istringstream line(trace_.text());
+  line >> trace.run >> trace.ballot >> trace.ended;
+  for (std::uint64_t name = 0; line >> name;) trace.names.insert(name);
+  return trace;
+}
+
+void Legacy::keep(const Trace& trace) {
+  trace_.write(trace.run == 0 ? "" : line_of(trace) + directory_);
+  trace_.copy_to_disk();
+}
+
+void Legacy::advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_started, Time now) {
+  const Status& status = agreement.status();
+  const auto find_recorded = [&] {
+    for (const std::string_view text : vote_.may_be_on_disk()) {
+      if (const Vote each = vote_in(text); each.run == status.vote.run) return each;
+    }
+    return Vote{};
+  };
+  if (status.vote.run != 0) vote_.write(text_of(status.vote));
+  // Once the vote is on the disk, attempts wait for that. The first need not.
+  const bool has_begun =
+      have_ranks_started || (status.run != 0 && status.phase == LauncherPhase::idle);
+  if (has_begun || find_recorded().run != 0) vote_.copy_to_disk();
+  agreement.note_recorded(find_recorded());
+  if (agreement.has_hung_disk()) {
+    throw Error(Code::startup,
+                "this launcher leaves, since it cannot write its vote to /var/tmp; the others go "
+                "on if they can");
+  }
+
+  if (now >= next_look_ || !trace_.text().starts_with(line_of(status.trace))) {
+    next_look_ = now + kLookPeriod;
+    if (status.run != 0) {
+      directory_ = mesh.directory();
+    } else if (status.heard_of_run == 0 && !status.trace.has_ended()) {
+      mesh.recall(directory_);
+    }
+  }
+  keep(status.trace);
+}
+
+void Legacy::close(const AttemptAgreement& agreement) {
+  if (agreement.status().run != 0 && !agreement.may_have_successor()) vote_.write("");
+  if (!agreement.leaves_trace()) trace_.write("");
+}
+
+}  // namespace landfall

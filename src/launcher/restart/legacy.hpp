@@ -1,0 +1,33 @@
+#pragma once
+
+#include "launcher/restart/attempt_agreement.hpp"
+#include "launcher/restart/kept_note.hpp"
+#include "launcher/restart/mesh.hpp"
+
+namespace landfall {
+
+/// What a launcher takes from its predecessor on the machine, and leaves for its successor: its
+/// vote, the trace of its run, and where the other launchers are.
+class Legacy {
+ public:
+  Legacy(const Meeting& meeting, int launcher, Time now);
+
+  // At first the predecessor's, or those of no run.
+  Vote vote() const;
+  Trace trace() const;
+
+  /// Before any other launcher hears the agreement's status. Throws if the local disk has hung.
+  void advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_started, Time now);
+  /// Before a checkpoint can be confirmed.
+  void keep(const Trace& trace);
+  /// Drops what no successor can have a use for.
+  void close(const AttemptAgreement& agreement);
+
+ private:
+  KeptNote vote_;
+  KeptNote trace_;         ///< A line for the Trace, and then the directory.
+  std::string directory_;  ///< Packed.
+  Time next_look_;         ///< At the directory.
+};
+
+}  // namespace landfall

@@ -1,0 +1,136 @@
+#include <gtest/gtest.h>
+
+#include "scripted_job.hpp"
+
+namespace landfall {
+namespace {
+
+using namespace std::chrono_literals;
+using scripted::Job;
+
+const Checkpoint kSaved{.id = {1, 1}, .step = 40, .names = {7}};
+
+Job job_with_a_checkpoint(int places, int spares) {
+  Job job(5, false, places, spares);
+  for (int rank = 0; rank < places; ++rank) job.launchers[rank].note_stored(kSaved);
+  job.run_for(1s);
+  return job;
+}
+
+void fail_pair(Job& job, int launcher, const Checkpoint& saved = kSaved) {
+  job.fail(launcher, {.stored = saved, .holdings = {{saved.id, launcher % 2, {0, 1}}}});
+}
+
+bool has_refused(const Job& job) {
+  return job.launchers.back().status().cause.starts_with("this run has had a checkpoint");
+}
+
+TEST(Traces, OnAnyOneMachineKeepTheRunFromBeginningAfresh) {
+  for (int kept = 0; kept < 8; ++kept) {
+    Job job = job_with_a_checkpoint(7, 1);
+    for (int rank = 0; rank < 8; ++rank) job.kill(rank);
+    for (int rank = 0; rank < 8; ++rank) rank == kept ? job.boot_successor(rank) : job.boot(rank);
+    job.run_for(job.rules.patience + 10s);
+    EXPECT_TRUE(has_refused(job)) << kept;
+  }
+}
+
+TEST(Traces, OfARunWithoutACheckpointLeaveItsIdFree) {
+  Job job(5, false, 2, 0);
+  for (const int rank : {0, 1}) job.kill(rank);
+  for (const int rank : {0, 1}) job.boot_successor(rank);
+  job.run_for(1s);
+  EXPECT_EQ(job.phase(2), LauncherPhase::running);
+}
+
+TEST(Traces, OfAReplacedLauncherEndWithTheRun) {
+  Job job = job_with_a_checkpoint(2, 1);
+  job.kill(0);
+  fail_pair(job, 1);
+  job.run_for(10s);
+  for (const int rank : {1, 2}) job.launchers[rank].note_reaped({});
+  job.run_for(1s);
+  ASSERT_EQ(job.phase(1), LauncherPhase::succeeded);
+  for (const int rank : {0, 1, 2}) job.kill(rank);
+  for (const int rank : {0, 1, 2}) job.boot_successor(rank);
+  job.run_for(1s);
+  EXPECT_EQ(job.phase(3), LauncherPhase::running);
+}
+
+TEST(Traces, OutlastASpareThatHasGivenUpBehindACut) {
+  Job job = job_with_a_checkpoint(2, 1);
+  job.is_lost = [](const Status& news, int to) { return news.incarnation == 3 || to == 2; };
+  job.run_for(job.rules.patience + 10s);
+  ASSERT_TRUE(job.launchers[2].status().has_given_up());
+  for (const int rank : {0, 1, 2}) job.kill(rank);
+  for (const int rank : {0, 1, 2}) job.boot_successor(rank);
+  job.run_for(1s);
+  EXPECT_TRUE(has_refused(job));
+}
+
+TEST(Traces, OutlastASuccessorThatHasMetNobody) {
+  Job job = job_with_a_checkpoint(2, 0);
+  for (const int rank : {0, 1}) job.kill(rank);
+  job.boot_successor(0);
+  job.run_for(job.rules.patience + 10s);
+  ASSERT_TRUE(job.launchers[2].status().has_given_up());
+  job.kill(2);
+  job.boot_successor(2);
+  job.boot(1);
+  job.run_for(job.rules.patience + 10s);
+  EXPECT_TRUE(has_refused(job));
+}
+
+TEST(Records, OfEachVoteAreAwaitedByThePlanAndByItsRanks) {
+  Job job(5, false, 2, 0);
+  AttemptAgreement& slow = job.launchers[1];
+  slow.note_recorded(slow.status().vote);
+  for (const int rank : {0, 1}) job.fail(rank);
+  job.run_for(2s);
+  ASSERT_EQ(job.phase(0), LauncherPhase::accepted);
+  slow.note_recorded(slow.status().vote);
+  job.run_for(20s);
+  ASSERT_EQ(job.phase(0), LauncherPhase::running);
+  EXPECT_FALSE(job.launchers[0].has_settled_votes());
+  EXPECT_FALSE(slow.has_hung_disk());
+  job.run_for(20s);
+  EXPECT_TRUE(slow.has_hung_disk());
+  slow.note_recorded(slow.status().vote);
+  job.run_for(100ms);
+  EXPECT_TRUE(job.launchers[0].has_settled_votes());
+}
+
+// These show the README's known issues.
+
+/// Launcher 1 is only cut off, and goes on with a twin of launcher 0.
+Job pair_that_is_cut_in_two() {
+  Job job = job_with_a_checkpoint(2, 0);
+  job.is_lost = [](const Status& news, int to) {
+    return (news.incarnation % 3 == 1) != (to % 3 == 0);
+  };
+  for (const int rank : {0, 1}) fail_pair(job, rank);
+  job.boot(0);
+  job.run_for(15s);
+  return job;
+}
+
+TEST(KnownIssues, AnUntrueWordLetsAJobRunTwice) {
+  Job job = pair_that_is_cut_in_two();
+  ASSERT_EQ(job.phase(0), LauncherPhase::idle);
+  job.boot(1, true);
+  job.run_for(15s);
+  EXPECT_TRUE(std::ranges::all_of(job.launchers, &AttemptAgreement::has_settled_votes));
+}
+
+TEST(KnownIssues, AnUntrueWordRestoresAnOlderCheckpoint) {
+  Job job = pair_that_is_cut_in_two();
+  job.kill(2);
+  fail_pair(job, 1, {{job.launchers[1].plan().ballot, 2}, 41});
+  job.boot(1, true);
+  job.run_for(15s);
+  EXPECT_TRUE(job.launchers[0].has_settled_votes());
+  EXPECT_EQ(job.launchers[0].plan().base.step, 40);
+}
+
+}  // namespace
+}  // namespace landfall

@@ -1,0 +1,90 @@
+"""What launchers leave on their machines for their successors, also across a reboot."""
+
+import shutil
+
+from machines import ip, main_in_a_sandbox
+from test_returns import SAVER, ReturnsTest
+
+
+class AllKilled(ReturnsTest):
+    NODES, SPARES = 2, 0
+
+    def begin_afresh(self, options=""):
+        self.boot_all(f"--max-restarts 2 {options}", SAVER, "restore")
+        for launcher in self.launchers.values():
+            self.assertIn("restored nothing", self.succeeds(launcher))
+
+    def test_begin_afresh_only_after_an_error(self):
+        self.start_job(words=1000)
+        self.kill_all(0, 1)
+        self.boot_all(*self.line)
+        self.all_fail("has had a checkpoint")
+        self.begin_afresh()
+
+    def test_nor_after_a_reboot(self):
+        self.start_job(words=1000)
+        self.crash(0, 1)
+        self.boot_all(*self.line)
+        self.all_fail("has had a checkpoint")
+
+    def test_leave_another_run_id_free(self):
+        self.start_job(words=1000)
+        self.kill_all(0, 1)
+        self.begin_afresh("--run-id next")
+
+    def test_do_not_begin_afresh_from_an_empty_folder(self):
+        self.start_job(words=1000, options="--checkpoint-dir saved")
+        self.kill_all(0, 1)
+        shutil.rmtree(self.folder / "saved", ignore_errors=True)
+        self.boot_all(*self.line)
+        self.all_fail("job failed")
+        self.assertIn("none has reached", self.text)
+
+
+class Crashes(ReturnsTest):
+    NODES, SPARES = 3, 1
+
+    def outlive(self, nodes, spares, *machines):
+        self.NODES, self.SPARES = nodes, spares
+        self.start_job(words=1000, options="--startup-timeout 30s")
+        self.crash(*machines)
+        self.boot(1, *self.line)
+        self.all_restore()
+
+    def test_of_one_of_two_need_no_word_from_the_operator(self):
+        self.outlive(2, 0, 1)
+
+    def test_nor_a_spare_that_lives(self):
+        self.outlive(2, 1, 1, 2)
+
+    def test_of_all_but_the_spare_lead_back_to_the_disk(self):
+        line = ("--max-restarts 2 --checkpoint-dir saved --startup-timeout 30s", SAVER, "restore",
+                "save=1#0", "wait_for_disk#0", "say=written#0", "await_error#0", "await_file=go")
+        self.boot_all(*line)
+        self.await_text("written", self.NODES)
+        self.crash(0, 1, 2)
+        self.boot_all(*line)
+        self.all_restore()
+
+
+class LostHosts(ReturnsTest):
+    NODES, SPARES = 3, 1
+
+    def test_keep_no_machine_from_returning_at_a_new_address(self):
+        line = ("--max-restarts 2 --startup-timeout 20s", SAVER, "restore",
+                "save=1#0", "say=ready", "await_error#0", "await_error#1")
+        self.boot_all(*line)
+        for lost, times in ((0, 3), (1, 6)):
+            self.await_text("ready", times)
+            self.crash(lost)
+        ip(f"-n {self.name(1)} address flush dev wire")
+        ip(f"-n {self.name(1)} address add 10.20.30.9/24 dev wire")
+        self.boot(1, *line)
+        for launcher in self.launchers.values():
+            launcher.finish()
+        for launcher in self.launchers.values():
+            self.assertIn("restored 1 whole", self.succeeds(launcher))
+
+
+if __name__ == "__main__":
+    main_in_a_sandbox()
