@@ -37,6 +37,11 @@ class Ending(unittest.TestCase):
     def test_a_job_whose_ranks_all_go_on_is_awaited(self) -> None:
         self.expect(True, at=100)
 
+    def test_but_not_without_end(self) -> None:
+        self.hangs_at = [1000, 1000]
+        self.assertFalse(self.job.await_end(lambda: self.now >= 1000, 25))
+        self.assertAlmostEqual(self.now, 240, delta=1)
+
     def test_one_rank_that_stands_still_is_a_hang(self) -> None:
         self.hangs_at[1] = 30
         self.expect(False, at=55)

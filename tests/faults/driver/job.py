@@ -14,6 +14,8 @@ from driver import network, processes
 
 RENDEZVOUS_PORT = 7400
 ENGINE_PORT = 7500
+# Ranks that still call after so long have missed the request to finish.
+ROUND_SECONDS = 240
 # Who moves the blocks of a step. With "rule", the library chooses.
 DRIVERS = ["rule", "lanes", "ranks"]
 
@@ -28,6 +30,7 @@ class Setup:
     node_profiles: dict[int, str] = field(default_factory=dict)
     # Each node gets a network namespace and a launcher of its own. Otherwise: one on loopback.
     namespaces: bool = False
+    cards: int = 1
     mtu: int = 1500
     split_trains: bool = False
     link_rate: str = ""
@@ -69,11 +72,12 @@ class Job:
             self.start_node(node)
 
     def start_node(self, node: int) -> None:
-        rendezvous = f"{network.address(0)}:{RENDEZVOUS_PORT}"
+        rendezvous = f"{network.address(0, self.setup.cards - 1)}:{RENDEZVOUS_PORT}"
         self.start_on(node, ["--node-rank", str(node), "--rendezvous", rendezvous])
 
     def start_on(self, node: int, options: list[str]) -> None:
-        link = ["--interface", network.INTERFACE, "--port", str(ENGINE_PORT)]
+        cards = ",".join(f"eth{card}" for card in range(self.setup.cards))
+        link = ["--interface", cards, "--port", str(ENGINE_PORT)]
         self.launch(network.inside(node), options + link, node)
 
     def launch(self, prefix: list[str], options: list[str], node: int) -> None:
@@ -144,13 +148,14 @@ class Job:
 
     def await_end(self, has_ended: Callable[[], bool], seconds: float) -> bool:
         """A job that was asked to finish first makes the rest of its round of calls, which may take
-        any time. So while it has no error, each rank has `seconds` from its own last call."""
+        long. So while it has no error, each rank has `seconds` from its own last call."""
         left = seconds
+        latest = time.time() + ROUND_SECONDS
         while not processes.wait_for(has_ended, left):
             if not self.is_finishing or self.has_error():
                 return False
             called = min(path.stat().st_mtime for path in self.logs.glob("*.calls"))
-            left = called + seconds - time.time()
+            left = min(called + seconds, latest) - time.time()
             if left <= 0:
                 return False
         return True

@@ -28,8 +28,8 @@ def raise_loopback() -> None:
     tool("ip", "link", "set", "dev", "lo", "up")
 
 
-def address(node: int) -> str:
-    return f"10.0.{node // 250}.{node % 250 + 1}"
+def address(node: int, card: int = 0) -> str:
+    return f"10.{card}.{node // 250}.{node % 250 + 1}"
 
 
 def inside(node: int) -> list[str]:
@@ -40,20 +40,26 @@ def inside(node: int) -> list[str]:
 def build(nodes: int, mtu: int, split_trains: bool) -> None:
     """With `split_trains` the bridge sees single packets, not the kernel's offload bundles."""
     tool("mount", "-t", "tmpfs", "tmpfs", "/run")
-    lines = [f"link add name switch mtu {mtu} up type bridge"]
+    tool("ip", "-batch", "-", script="\n".join(f"netns add n{node}" for node in range(nodes)))
+    add_card(0, nodes, mtu, split_trains)
+
+
+def add_card(card: int, nodes: int, mtu: int, split_trains: bool) -> None:
+    """Each has a bridge of its own."""
+    mark = "x" * card
+    lines = [f"link add name switch{mark} mtu {mtu} up type bridge"]
     for node in range(nodes):
         lines += [
-            f"netns add n{node}",
-            f"link add name port{node} mtu {mtu} master switch up "
-            f"type veth peer name {INTERFACE} mtu {mtu} netns n{node}",
+            f"link add name port{node}{mark} mtu {mtu} master switch{mark} up "
+            f"type veth peer name eth{card} mtu {mtu} netns n{node}",
         ]
     tool("ip", "-batch", "-", script="\n".join(lines))
     segments = "gso_max_segs 1" if split_trains else ""
     for node in range(nodes):
         lines = [
             "link set dev lo up",
-            f"address add {address(node)}/16 dev {INTERFACE}",
-            f"link set dev {INTERFACE} up {segments}",
+            f"address add {address(node, card)}/16 dev eth{card}",
+            f"link set dev eth{card} up {segments}",
         ]
         tool("ip", "-netns", f"n{node}", "-batch", "-", script="\n".join(lines))
 
@@ -97,6 +103,13 @@ def drop(name: str, paths: list[tuple[list[int], list[int]]], only_large: bool) 
     ]
     chain = f"add chain bridge faults {name} {{ type filter hook forward priority 0; }}\n"
     tool("nft", "-f", "-", script="".join(["add table bridge faults\n", chain, *rules]))
+
+
+def spoil_first_card(node: int, match: str) -> None:
+    """Drops the packets from and to it that `match`."""
+    rules = "".join(f"{end} port{node} {match} drop; " for end in ("iifname", "oifname"))
+    chain = f"chain c {{ type filter hook forward priority 0; {rules} }};"
+    tool("nft", f"table bridge cards {{ {chain} }}")
 
 
 def heal(name: str) -> None:

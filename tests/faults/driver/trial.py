@@ -74,6 +74,8 @@ class Trial:
         self.setup.driver = self.forced_driver or self.setup.driver
         if self.setup.namespaces:
             network.build(self.setup.machines, self.setup.mtu, self.setup.split_trains)
+        if self.setup.cards == 2:
+            network.add_card(1, self.setup.machines, self.setup.mtu, self.setup.split_trains)
         if self.setup.link_rate:
             network.throttle(self.setup.nodes, self.setup.link_rate)
         if self.setup.port_rate:
