@@ -24,10 +24,10 @@ bool has_leaver(const VoteHeader& decision) {
 }
 
 /// Whether a decision that `rank` has may take any time to get here. A leader on its way may live
-/// and not read its socket.
+/// and not read its socket, or a port on its way be slow.
 bool may_be_held_up(const Session& session, int rank) {
   return session.job().places[rank].node != session.node() &&
-         session.status().has_slow_reader.load(std::memory_order_relaxed);
+         session.status().holds_up_votes.load(std::memory_order_relaxed);
 }
 
 }  // namespace

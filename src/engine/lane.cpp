@@ -21,11 +21,14 @@ Lane::Lane(const Node& node, int index, const Uplink& uplink, std::uint64_t firs
       udp_(node, status_.counts, uplink,
            {node.index, index, first_number, &landing_,
             [this](int peer, Bytes message) { return teller_.receive(peer, message); },
-            [this](int peer, Bytes message) { return teller_.stake_of(peer, message); }}),
+            [this](int peer, Bytes message) { return teller_.stake_of(peer, message); },
+            [this](int peer, Bytes datagram) {
+              if (fabric_ != nullptr) fabric_->on_detour(peer, datagram, now_);
+            }}),
       fabric_(rings == nullptr
                   ? nullptr
                   : std::make_unique<FabricEndpoint>(
-                        node, *rings, uplink,
+                        node, *rings, udp_.egress(), uplink,
                         UdpEndpoint::Config{node.index, index, first_number, &landing_})),
       data_(fabric_ == nullptr ? udp_ : fabric_->protocol()),
       origin_(node, index, shm_, data_),
@@ -79,11 +82,12 @@ bool Lane::finish() {
   const bool has_votes = teller_.advance(now_);
   const bool has_requests = origin_.post_requests();
   bool is_busy = udp_.finish();
-  if (fabric_ != nullptr) is_busy |= data_.finish() || fabric_->has_unread();
+  if (fabric_ != nullptr) is_busy |= fabric_->finish(now_);
   // A wait that has been shown is withdrawn as soon as it ends.
   if (now_ >= next_showing_ || (!is_busy && status_.longest_wait.get().since != Time{})) {
     next_showing_ = now_ + kBeatPeriod / 2;
     status_.longest_wait.set(longest_wait());
+    udp_.show_delays();
   }
   const bool has_copied = shm_.progress(is_busy ? kCopyBytesPerBusyPass : kCopyBytesPerPass);
   if (landing_.has_failed()) {

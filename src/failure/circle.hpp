@@ -49,6 +49,7 @@ class Circle {
     return std::nullopt;
   }
 
+  Time heard_at(int node) const { return peers_[node].heard; }
   const std::vector<int>& contacts() const { return contacts_; }
   /// Whether strangers are to answer.
   bool greets() const { return greets_; }

@@ -65,12 +65,17 @@ void Control::receive(Bytes bytes, Duration waited) {
     if (passenger_ != nullptr && !agreement_.raised()) passenger_->receive(sender, payload);
     return;
   }
+  if (header.kind == Kind::inquiry) {
+    if (!inquiries_.receive(payload)) counts_.rejected.add();
+    return;
+  }
   const Time arrived = now_ - waited;
   waited = std::max(waited, Duration{});
   if (header.kind == Kind::heartbeat || header.kind == Kind::alarm) {
-    const Duration delay =
-        queue_meter_.on_arrival(sender, header.stamp, header.number, header.wall_stamp, arrived,
-                                std::chrono::microseconds(header.address.source));
+    const Duration held = std::chrono::microseconds(header.address.source);
+    queue_meter_.on_read(waited, now_);
+    const Duration delay = queue_meter_.on_arrival(sender, header.stamp, header.address.region,
+                                                   header.wall_stamp, arrived, held);
     heard_at_ = now_;
     // A stray has no delay. After a pause of this engine, strays seem to be in order, since its
     // full socket has dropped their successors.
@@ -80,7 +85,8 @@ void Control::receive(Bytes bytes, Duration waited) {
                                now_);
     if (header.kind == Kind::alarm) {
       on_alarm(sender, payload, delay, header.number);
-    } else if (!lease_.on_heartbeat(sender, payload, waited)) {
+    } else if (!lease_.on_heartbeat(sender, payload,
+                                    {waited, held, queue_meter_.is_in_hole(sender)})) {
       return counts_.rejected.add();
     } else if (agreement_.raised()) {
       agreement_.on_heartbeat(sender, now_);
@@ -106,7 +112,7 @@ void Control::post(Kind kind, std::span<const int> nodes, Bytes payload, int mtu
   const bool is_small = kind == Kind::heartbeat || payload.size() <= sizeof(Heartbeat::Head);
   for (const int node : nodes) {
     Header header{.kind = kind, .number = posted_};
-    if (kind != Kind::obituary) {
+    if (kind == Kind::heartbeat || kind == Kind::alarm) {
       const OverflowMeter::Tally tally = overflow_meter_.count(node, is_small);
       header.address = {.region = tally.all, .offset = tally.small};
     }
@@ -167,6 +173,10 @@ bool Control::finish() {
   } else if (node_.status.is_unheard.load() && !lease_.is_unheard()) {
     show_age();  // Ranks would count on from the old age, if the engine were paused now.
   }
+  if (now_ >= next_half_beat_) {
+    next_half_beat_ = kNever;
+    send_heartbeat(contacts_);
+  }
   if (!is_choked()) send_heartbeat(lease_.take_askers());
   if (!agreement_.raised() && !leaving_) {
     if (const std::optional<Cause> cause = diagnose(node_, lease_)) raise(*cause);
@@ -184,7 +194,8 @@ bool Control::finish() {
 
 void Control::beat() {
   // Early enough for the news to spread before anybody would take a link for dead.
-  lease_.beat(ledger_.longest_doubt(now_) > node_.job.silence / 2);
+  lease_.beat(ledger_.longest_doubt(now_, lease_.other_node_is_undecided()) >
+              node_.job.silence / 2);
   lease_.renew_sign_of_life();
   if (is_choked()) {
     beat_sparingly();
@@ -197,7 +208,28 @@ void Control::beat() {
   show_age();
   // Engines that beat in step would lose the same heartbeats in a shared queue each time.
   next_beat_ = now_ + kBeatPeriod * static_cast<int>(100 + jitter_.next() % 11) / 100;
-  if (!agreement_.raised()) forget_old_decisions();
+  if (agreement_.raised()) return;
+  forget_old_decisions();
+  if (++beats_ % 2 == 0) inquire();  // With each beat they could fill a slow port.
+  const bool may_hurry = !is_slow() && !overflow_meter_.overflow(now_);
+  for (const int contact : contacts_)
+    node_.status.loses_heartbeats[contact].store(may_hurry && lease_.loses_heartbeats(contact));
+  if (may_hurry && lease_.is_beside_dead_link()) next_half_beat_ = now_ + kBeatPeriod / 2;
+}
+
+void Control::inquire() {
+  const Time now = lease_.clock().now();
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    std::atomic<bool>& is_unanswered = node_.status.is_unanswered[node];
+    if (!is_unanswered.load()) continue;
+    is_unanswered.store(false);
+    if (lease_.should_answer(node) && !overflow_meter_.overflow(now_)) inquiries_.ask(node, now);
+  }
+  // Steps that only pass would fill the filter.
+  if (inquiries_.ask_this_node())
+    inquiries_.answer(ledger_.open_steps(now_, node_.job.silence / 6), now);
+  for (const auto& part : inquiries_.beat(now, kLargestPayload))
+    post(Kind::inquiry, contacts_, part);
 }
 
 /// The heartbeats alone can fill a slow port, so they keep to the floods' pace, one node at a time.
@@ -370,6 +402,8 @@ void Control::settle() {
         (is_near_deadline_ && agreement_.is_heard() && !std::exchange(has_published_, true)))
       ledger_.publish_verdict(agreement_.decisions());
     if (!settles) return;
+    // The others may have left by it, and only a deaf node's doubt be there to follow.
+    if (leaving_) ledger_.publish_verdict({&*leaving_, 1});
     settled_at_ = now_;
     node_.status.is_agreed.store(agreement_.is_agreed());
     agreement_.withdraw(send);
@@ -413,7 +447,7 @@ Time Control::deadline() const {
   const Time protocol =
       agreement_.raised() ? agreement_.deadline() : std::min(endpoint_.deadline(), leave_at_);
   const Time urgent = lease_.is_unheard() ? next_urgent_beat_ : kNever;
-  return std::min({next_beat_, urgent, egress_.deadline(), protocol});
+  return std::min({next_beat_, next_half_beat_, urgent, egress_.deadline(), protocol});
 }
 
 }  // namespace landfall

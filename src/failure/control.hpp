@@ -3,6 +3,7 @@
 #include <set>
 
 #include "failure/failure_agreement.hpp"
+#include "failure/inquiries.hpp"
 #include "failure/node_lease.hpp"
 #include "failure/overflow_meter.hpp"
 #include "transport/udp/queue_meter.hpp"
@@ -56,6 +57,7 @@ class Control {
   void beat();
   void beat_urgently();
   void beat_sparingly();
+  void inquire();
   void forget_old_decisions();
   void send_heartbeat(std::span<const int> nodes);
   bool is_choked() const { return agreement_.pace().is_choked(); }
@@ -86,12 +88,15 @@ class Control {
   VoteLedger ledger_;
   NodeLease lease_;
   FailureAgreement agreement_;
+  Inquiries inquiries_{node_};
   Random jitter_;
   std::uint64_t posted_ = 0;  ///< Numbers heartbeats and alarms, for the QueueMeter.
   Time now_;
   Time next_beat_;
   Time next_urgent_beat_;
+  Time next_half_beat_ = kNever;  ///< See NodeLease::is_beside_dead_link.
   Time next_choked_beat_;
+  std::size_t beats_ = 0;
   std::size_t choked_beats_ = 0;
   std::size_t urgent_beats_ = 0;
   Time last_beat_;  ///< On the job's clock.

@@ -53,11 +53,11 @@ class Diagnosis {
     if (lease_.age(stalest) < limits.lease && !is_hearsay) return std::nullopt;
     if (const std::optional<Vitals::Pause> pause = lease_.pause_behind(stalest)) {
       return blame_pause(
-          static_cast<int>(pause->rank),
-          std::chrono::floor<std::chrono::milliseconds>(pause->until - pause->since));
+          pause->rank, std::chrono::floor<std::chrono::milliseconds>(pause->until - pause->since));
     }
     // A proof that came through a queue runs out first, but says nothing against its node.
-    if (lease_.time_alone() + lease_.queue() > limits.harmless && !lease_.vitals().is_hearing())
+    if (lease_.time_alone() + lease_.queue() > limits.harmless && !lease_.vitals().is_hearing() &&
+        lease_.age_while_heard(stalest) <= limits.harmless)
       return blame_solitude(next);
     // A stall of this engine ages every proof, and says nothing against the oldest.
     const Duration stall = std::min(lease_.vitals().last_stall(), lease_.age(self));

@@ -25,7 +25,13 @@ struct Heartbeat {
     std::uint8_t has_halted = 0;
     std::uint8_t hears_late = 0;  ///< See Overload::hears_late.
     std::uint8_t greets = 0;      ///< See Circle.
-    Vitals::Pause pause{};        ///< The job's latest that was not harmless.
+    // The job's latest Vitals::Pause that was not harmless.
+    Time paused_since{};
+    Time paused_until{};
+    std::int32_t paused_rank = 0;
+    /// For so many kAgeUnit, some vote is still taken to be overdue.
+    std::uint16_t overdue_vote = 0;
+    std::uint16_t missed_contact = 0;  ///< 1 + one that it hears of only through others, or 0.
   };
   static_assert(std::has_unique_object_representations_v<Head>);
 
@@ -68,9 +74,9 @@ struct Heartbeat {
     const Overload::News& news = head->overload;
     for (const Time time :
          {head->sent.job, head->sent.wall, head->sent.counting_since, head->sign_of_life,
-          head->pause.since, head->pause.until, news.late_since, news.late_until, news.queued_until,
-          news.overloaded_until, news.congested_until, news.distant_until, news.long_until,
-          news.working_until}) {
+          head->paused_since, head->paused_until, news.late_since, news.late_until,
+          news.queued_until, news.overloaded_until, news.congested_until, news.distant_until,
+          news.long_until, news.working_until}) {
       if (time < Time{} || time > Time(std::chrono::years(20))) return std::nullopt;
     }
     return Heartbeat{*head, payload};

@@ -40,18 +40,26 @@ void NodeLease::look(Time now) {
   if (victim_heard_) queue_since_halt_ = std::max(queue_since_halt_, overload_.long_queue());
 }
 
-bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
+bool NodeLease::on_heartbeat(int sender, Bytes payload, const HeartbeatTrip& trip) {
   const std::optional<Heartbeat> heartbeat = Heartbeat::read(payload);
   if (sender == node_.index || sender < 0 || sender >= node_.job.nodes || !heartbeat) return false;
   const Heartbeat::Head& head = heartbeat->head;
   if (head.first + heartbeat->entries.size() / sizeof(Entry) > proofs_.size() + leavers_.size())
     return false;
-  if (head.pause.rank < 0 || head.pause.rank >= node_.job.ranks) return false;
+  if (head.paused_rank < 0 || head.paused_rank >= node_.job.ranks) return false;
 
   clock_.merge(head.sent);
   overload_.merge(head.overload);
   circle_.on_heartbeat(sender, head.greets != 0, clock_.now());
-  if (head.pause.until > pause_.until) pause_ = head.pause;
+  if (head.paused_until > pause_.until)
+    pause_ = {head.paused_since, head.paused_until, head.paused_rank};
+  overdue_vote_until_ =
+      std::max(overdue_vote_until_, head.sent.job + head.overdue_vote * Heartbeat::kAgeUnit);
+  if (head.missed_contact == node_.index + 1)
+    in_touch_[sender].cut_until =
+        std::max(in_touch_[sender].cut_until, head.sent.job + kLongestLoss);
+  if (head.missed_contact != 0)
+    dead_link_until_ = std::max(dead_link_until_, head.sent.job + kLongestLoss);
   merge_table(*heartbeat);
   renew_proof(sender, head.sign_of_life, head.marks);
   echoed_.advance(proofs_[node_.index], {});
@@ -64,8 +72,10 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, Duration waited) {
   const Duration age = clock_.reading().wall - head.sent.wall;
   vitals_.on_heartbeat(clock_.local() - age);
   const bool is_distant =
-      overload_.on_heartbeat(sender, head.sent.wall, age - waited, head.hears_late != 0);
-  if (is_distant) vitals_.on_heard(clock_.local() - waited);
+      !trip.may_be_stray &&
+      overload_.on_heartbeat(sender, head.sent.wall, age - trip.waited - trip.held,
+                             head.hears_late != 0);
+  if (is_distant) vitals_.on_heard(clock_.local() - trip.waited);
   if (head.is_hearing != 0 && head.has_halted == 0 && head.sent.job > hearing_[sender]) on_news();
   if (head.has_halted != 0 && !victim_heard_) {
     const Time since = halted_since_.try_emplace(sender, head.sent.job).first->second;
@@ -125,7 +135,11 @@ void NodeLease::beat(bool is_undecided) {
   if (overload_.is_overloaded()) last_overload_ = clock_.now();
   if (overload_.is_congested()) on_news();
   test_links();
-  node_.status.has_slow_reader.store(has_slow_reader(), std::memory_order_relaxed);
+  if (node_.status.sends_overdue_vote.exchange(false))
+    overdue_vote_until_ = clock_.now() + node_.job.silence + queue();
+  node_.status.holds_up_votes.store(has_slow_reader() || clock_.now() < overdue_vote_until_,
+                                    std::memory_order_relaxed);
+  find_missed_contacts();
   node_.status.is_at_standstill.store(overload_.is_at_standstill());
   circle_.review(clock_.now() - kLongestLoss - queue() - allowance_);
   const Duration echo_delay =
@@ -139,6 +153,16 @@ void NodeLease::beat(bool is_undecided) {
       pause.until - pause.since > Limits(node_.job.silence).harmless)
     pause_ = pause;
   note_leaving_ranks();
+}
+
+void NodeLease::find_missed_contacts() {
+  missed_contact_ = 0;
+  for (const int contact : circle_.contacts()) {
+    if (proofs_[contact] - circle_.heard_at(contact) <= kLongestGap || !should_answer(contact))
+      continue;
+    missed_contact_ = static_cast<std::uint16_t>(contact + 1);
+    dead_link_until_ = in_touch_[contact].cut_until = clock_.now() + kLongestLoss;
+  }
 }
 
 /// An overload spares the network most probes, and may drop the rest. So a wait that outlasts
@@ -184,9 +208,12 @@ std::vector<std::vector<std::byte>> NodeLease::heartbeat(std::size_t most_bytes)
   append_leaving_ranks(table);
   const auto marks = static_cast<std::uint8_t>((overload_.is_behind() ? Heartbeat::kBehind : 0) |
                                                (is_undecided_ ? Heartbeat::kUndecided : 0));
+  const auto overdue_vote = static_cast<std::uint16_t>(std::clamp<std::int64_t>(
+      (overdue_vote_until_ - clock_.now()) / Heartbeat::kAgeUnit, 0, UINT16_MAX));
   return Heartbeat::write(
       {clock_.reading(), sign_of_life_, overload_.news(), 0, vitals_.is_hearing(), is_unheard(),
-       marks, victim_heard_.has_value(), overload_.hears_late(), circle_.greets(), pause_},
+       marks, victim_heard_.has_value(), overload_.hears_late(), circle_.greets(), pause_.since,
+       pause_.until, pause_.rank, overdue_vote, missed_contact_},
       table, most_bytes);
 }
 
@@ -253,7 +280,10 @@ Duration NodeLease::doubt() const {
 }
 
 bool NodeLease::is_unheard() const {
-  if (victim_heard_ || allowance_ != Duration{} || queue() != Duration{}) return false;
+  // What each of several suspensions has held back passes for a queue, and the next may come before
+  // another beat.
+  const bool is_explained = queue() != Duration{} && vitals_.since_own_outage() > kBeatPeriod;
+  if (victim_heard_ || allowance_ != Duration{} || is_explained) return false;
   if (node_.job.nodes != 1 && !vitals_.is_hearing()) return vitals_.doubt() == doubt();
   return !is_suspended_ && age(node_.index) > kLongestLoss;
 }
@@ -276,6 +306,18 @@ bool NodeLease::may_hold_up_a_vote(bool port_overflows) const {
   for (const std::uint8_t of_node : marks_) marks |= of_node;
   return (marks & Heartbeat::kUndecided) != 0 &&
          ((marks & Heartbeat::kBehind) != 0 || port_overflows || overload_.is_overloaded());
+}
+
+bool NodeLease::other_node_is_undecided() const {
+  for (int node = 0; node < node_.job.nodes; ++node) {
+    if (node != node_.index && (marks_[node] & Heartbeat::kUndecided) != 0) return true;
+  }
+  return false;
+}
+
+bool NodeLease::should_answer(int node) const {
+  return !victim_heard_ && !overload_.is_congested() &&
+         clock_.now() - in_touch_[node].renewed_at <= kLongestLoss;
 }
 
 bool NodeLease::misses_a_contact() const {

@@ -16,6 +16,13 @@ enum class Slowness : std::uint8_t {
   distant,  ///< The heartbeats of some contact keep taking 150 ms or more.
 };
 
+/// What has made a heartbeat late, besides its path.
+struct HeartbeatTrip {
+  Duration waited{};  ///< In the socket.
+  Duration held{};    ///< By its sender, which waited for a core.
+  bool may_be_stray = false;
+};
+
 /// A node goes on only while it has proof that every node was alive less than Limits::lease ago.
 /// Its proof of itself is the echo: what the others say they have heard. Heartbeats spread the
 /// newest proof of each node, dated on the job's clock.
@@ -25,8 +32,8 @@ class NodeLease {
 
   /// Moves the clock on. Call first in each pass.
   void look(Time now);
-  /// False if it is malformed. It has `waited` in the socket.
-  bool on_heartbeat(int sender, Bytes payload, Duration waited = {});
+  /// False if it is malformed.
+  bool on_heartbeat(int sender, Bytes payload, const HeartbeatTrip& trip = {});
   /// Call every kBeatPeriod. See Heartbeat::kUndecided.
   void beat(bool is_undecided = false);
   /// Call with each beat, and more often while is_unheard(). True if that ends a long gap.
@@ -50,6 +57,13 @@ class NodeLease {
   bool is_unheard() const;
   /// See NodeStatus::votes_until.
   Time votes_until() const;
+  /// Whether proofs go round a dead link here. A few losses on that way would pass for a pause of
+  /// the link's other end, after which the link's time begins anew.
+  bool is_beside_dead_link() const { return clock_.now() < dead_link_until_; }
+  bool loses_heartbeats(int contact) const { return clock_.now() < in_touch_[contact].cut_until; }
+  bool other_node_is_undecided() const;
+  /// Whether `node` runs and is heard, so that only the link can be why it does not answer.
+  bool should_answer(int node) const;
   /// Whether some contact may soon find the same of itself.
   bool misses_a_contact() const;
   /// The start-up allowance is not for an engine that has been heard, and has since fallen silent.
@@ -93,6 +107,7 @@ class NodeLease {
     Time tested_at;
     Time proof;  ///< As of `renewed_at`, the last beat at which it had moved.
     Time renewed_at;
+    Time cut_until;  ///< One of the two hears the other only through third nodes.
 
     bool is_tested_since(Time time) const { return tested_at > time; }
   };
@@ -106,6 +121,7 @@ class NodeLease {
   Time began(const Vitals::Wait& wait) const;
   void on_news() { last_news_ = clock_.now(); }
   void test_links();
+  void find_missed_contacts();
   bool has_slow_reader() const;
   bool is_silent(int node) const;
   void renew_proof(int node, Time date, std::uint8_t marks);
@@ -127,6 +143,7 @@ class NodeLease {
   std::optional<int> halted_node_;
   bool is_suspended_ = false;
   bool is_undecided_ = false;
+  std::uint16_t missed_contact_ = 0;  ///< See Heartbeat::Head.
   Slowness slowness_ = Slowness::none;
   bool is_long_ = false;  ///< See Overload::is_long. It stays after the halt.
 
@@ -137,6 +154,8 @@ class NodeLease {
   /// The echo may have passed a queue on its way out too, when that was longer than now.
   Duration outward_queue_{};
   Duration inward_queue_{};  ///< On its way back it is as late as the newest heartbeat.
+  Time dead_link_until_;
+  Time overdue_vote_until_;
   Time last_beat_;
   Time last_overload_;
   Time last_news_;

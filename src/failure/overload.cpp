@@ -16,6 +16,9 @@ constexpr Duration kStuck = 15 * kBeatPeriod;
 constexpr Duration kOverloadLasts = 6 * kBeatPeriod;
 /// A busy link of over 24 kbit/s delivers a datagram this often.
 constexpr Duration kLongestLull = 5 * kBeatPeriod;
+/// Arrivals are counted only with each beat, and 9,000 bytes take 0.8 s at 90 kbit/s. A stretch
+/// that kept beginning anew would never show its queue, and the nodes would settle apart.
+constexpr Duration kLongestGapInStretch = 10 * kBeatPeriod;
 /// A thread that wakes from a pause sends or reads one burst of late datagrams, which is no queue.
 constexpr Duration kLongestBurst = 4 * kBeatPeriod;
 /// By how much the delay of a new queue is ahead of what is believed of it.
@@ -34,9 +37,9 @@ Overload::Overload(const Node& node, const JobClock& clock)
                {.read_at = clock.local(), .drained_at = clock.local()}) {}
 
 void Overload::merge(const News& other) {
-  if (news_.late_until == Time{} || other.late_since > news_.late_until + kLongestLull) {
+  if (news_.late_until == Time{} || other.late_since > news_.late_until + kLongestGapInStretch) {
     news_.late_since = other.late_since;
-  } else if (other.late_until + kLongestLull >= news_.late_since) {
+  } else if (other.late_until + kLongestGapInStretch >= news_.late_since) {
     news_.late_since = std::min(news_.late_since, other.late_since);
   }
   news_.late_until = std::max(news_.late_until, other.late_until);

@@ -21,7 +21,7 @@ class Vitals {
   struct Pause {
     Time since;
     Time until;
-    std::int64_t rank = 0;
+    int rank = 0;
   };
 
   Vitals(const Node& node, Time now);

@@ -89,6 +89,7 @@ void Progress::tend() {
   if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})
     silence.keep_longer(now_ - wait.since, wait.node);
   queues_.longest_silence.store(silence);
+  endpoint_.show_delays();
 }
 
 /// A neighbour whose call has failed may have reused its buffer before these were sealed.

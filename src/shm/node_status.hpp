@@ -12,6 +12,7 @@
 #include "shm/outflow.hpp"
 #include "shm/path_limits.hpp"
 #include "shm/rank_queues.hpp"
+#include "shm/step_filter.hpp"
 #include "shm/turns.hpp"
 
 namespace landfall {
@@ -148,10 +149,18 @@ struct NodeStatus {
   alignas(kCacheLine) std::atomic<Duration> wall_offset;
   /// By node: full probes would show nothing now, and could fill a slow port, so only a few go.
   std::array<std::atomic<bool>, kMaxNodes> is_spared;
+  /// By node: its link has lately lost all heartbeats. Full probes are then urgent, or the loss of
+  /// two would hide a short life of that link between two cuts.
+  std::array<std::atomic<bool>, kMaxNodes> loses_heartbeats;
   /// By node: it has no step that has long been waiting for its decision.
   std::array<std::atomic<bool>, kMaxNodes> misses_no_vote;
-  /// A rank or lane of some node lives, but does not keep up with its socket.
-  std::atomic<bool> has_slow_reader;
+  std::array<UnmissedSteps, kMaxNodes> unmissed_steps;  ///< By node. See Inquiries.
+  // Sockets set these two, and each beat clears them.
+  std::array<std::atomic<bool>, kMaxNodes> is_unanswered;  ///< By node: its link may be dead.
+  std::atomic<bool> sends_overdue_vote;
+  /// Somewhere in the job a vote has long been on its way, or a rank or lane lives but does not
+  /// keep up with its socket.
+  std::atomic<bool> holds_up_votes;
   /// Every rank of the job is stuck, so the deadlock detector's vote is needed.
   std::atomic<bool> is_at_standstill;
   Leavers leavers;

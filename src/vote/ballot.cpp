@@ -74,6 +74,7 @@ bool Ballot::run_entry_vote(Time now) {
     const auto is_entry = [](const VoteMessage& each) { return each.header.phase == Phase::entry; };
     if (now < entry_due_ && std::ranges::none_of(inbox_, is_entry)) return false;
     if (own_.header.is_last != 0 && !may_cast_last_vote()) return false;
+    if (own_.header.is_last == 0 && !commit_ && host_.nodes != 1) log_.note_entry(id());
     entry_.emplace(host_.rounds, own_);
   }
   if (!count(*entry_)) return false;
@@ -123,7 +124,9 @@ bool Ballot::keep_deposit() {
 bool Ballot::may_cast_last_vote() {
   if (host_.nodes == 1) return true;
   own_.header.needs_confirmation = is_returned(own_.header.arguments) && has_data_beside() ? 1 : 0;
-  return log_.note_vote(id(), is_watch() || (own_.header.is_farewell() && !has_shown_entry_));
+  if (is_watch()) return log_.note_vote(id(), Waiter::nobody);
+  if (!own_.header.is_farewell()) return log_.note_vote(id());
+  return log_.note_vote(id(), has_shown_entry_ ? Waiter::other_node : Waiter::nobody);
 }
 
 /// The step's own blocks have left the node by the time that anybody can decide it.

@@ -42,7 +42,11 @@ Stake Inboxes::stake_of(Bytes message, int node, const NodeStatus& status) const
   const bool is_decided_here = !last_decided_.contains(vote->id.context) || is_decided(vote->id);
   // If both ends have decided a step, only the acknowledgment of its vote can be missing.
   const bool misses_none = status.misses_no_vote[node].load(std::memory_order_relaxed);
-  return misses_none && is_decided_here ? Stake::spent_vote : Stake::needed;
+  if (misses_none && is_decided_here) return Stake::spent_vote;
+  // No call here waits for a farewell's decision.
+  if (!is_decided_here && (vote->arguments.planning != kFarewell || !vote->agreed()))
+    return Stake::needed;
+  return status.unmissed_steps[node].include(vote->id) ? Stake::spent_vote : Stake::missed_vote;
 }
 
 /// Whether no call is known to wait for it. The vote of a member that has started the plan reaches

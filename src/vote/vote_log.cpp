@@ -3,8 +3,9 @@
 namespace landfall {
 namespace {
 
-/// Each is followed by the offset of the leader's slot, and a StepId or a VoteMessage.
-enum class Record : std::uint8_t { vote, unawaited_vote, unconfirmed, decision };
+/// Each is followed by the offset of the leader's slot, and a StepId or a VoteMessage. A vote ends
+/// with its Waiter.
+enum class Record : std::uint8_t { entry, vote, unconfirmed, decision };
 
 std::vector<std::byte> begin_record(Record kind, std::uint64_t slot) {
   std::vector<std::byte> record;
@@ -27,14 +28,21 @@ void show_decision(Slot& slot, const VoteMessage& decision, Time ready_at) {
 }
 
 bool VoteLogWriter::has_room() const {
-  return log_.room() >= 3 * (sizeof(Record) + sizeof slot_) + sizeof(StepId) +
+  return log_.room() >= 4 * (sizeof(Record) + sizeof slot_) +
+                            2 * (sizeof(StepId) + sizeof(Waiter)) +
                             2 * (sizeof(VoteHeader) + kMaxVoteValues);
 }
 
-bool VoteLogWriter::note_vote(const StepId& id, bool is_unawaited) {
-  std::vector<std::byte> record =
-      begin_record(is_unawaited ? Record::unawaited_vote : Record::vote, slot_);
+void VoteLogWriter::note_entry(const StepId& id) {
+  std::vector<std::byte> record = begin_record(Record::entry, slot_);
   append(record, bytes_of(id));
+  write(record, false);
+}
+
+bool VoteLogWriter::note_vote(const StepId& id, Waiter waiter) {
+  std::vector<std::byte> record = begin_record(Record::vote, slot_);
+  append(record, bytes_of(id));
+  append(record, bytes_of(waiter));
   return write(record, false);
 }
 
@@ -73,9 +81,13 @@ void VoteLedger::read_log(VoteLog& log, std::size_t local, std::vector<Unshown>&
   log.drain([&](std::byte byte) { records.push_back(byte); });
   for (Bytes rest = records; const std::optional<Record> kind = take<Record>(rest);) {
     const SlotPlace slot{local, take<std::uint64_t>(rest).value_or(0)};
-    if (kind == Record::vote || kind == Record::unawaited_vote) {
+    if (kind == Record::entry) {
       const StepId id = take<StepId>(rest).value_or(StepId{});
-      in_doubt_[id.context] = {id.step, slot, kind == Record::unawaited_vote};
+      entries_[id.context] = {id.step};
+    } else if (kind == Record::vote) {
+      const StepId id = take<StepId>(rest).value_or(StepId{});
+      entries_.erase(id.context);
+      in_doubt_[id.context] = {id.step, slot, take<Waiter>(rest).value_or(Waiter::own_call)};
     } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
       // No other node can ask about a step that has not left this one.
       const Operation operation = decision->header.arguments.operation;
@@ -96,13 +108,28 @@ std::vector<StepId> VoteLedger::undecided() const {
   return steps;
 }
 
-Duration VoteLedger::longest_doubt(Time now) {
+Duration VoteLedger::longest_doubt(Time now, bool other_nodes_wait) {
   Time oldest = now;
   for (auto& [context, doubt] : in_doubt_) {
     doubt.since = std::min(doubt.since, now);
-    if (!doubt.is_unawaited) oldest = std::min(oldest, doubt.since);
+    if (doubt.waiter == Waiter::own_call ||
+        (doubt.waiter == Waiter::other_node && other_nodes_wait))
+      oldest = std::min(oldest, doubt.since);
   }
   return now - oldest;
+}
+
+StepFilter VoteLedger::open_steps(Time now, Duration least) {
+  StepFilter steps;
+  const auto add_old = [&](auto& by_context) {
+    for (auto& [context, open] : by_context) {
+      open.since = std::min(open.since, now);
+      if (now - open.since >= least) steps.add({context, open.step});
+    }
+  };
+  add_old(entries_);
+  add_old(in_doubt_);
+  return steps;
 }
 
 void VoteLedger::publish_verdict(std::span<const VoteMessage> decisions) const {

@@ -17,19 +17,25 @@ namespace landfall {
 /// Lets the node's members of a step see its decision, in their leader's slot.
 void show_decision(Slot& slot, const VoteMessage& decision, Time ready_at);
 
+/// Who may be waiting for a node to decide a step.
+enum class Waiter : std::uint8_t { own_call, other_node, nobody };
+
 /// A Ballot's end of a log, for the team or plan of one slot.
 class VoteLogWriter {
  public:
   VoteLogWriter(const Node& node, VoteLog& log, const Slot& slot)
       : node_(node), log_(log), slot_(slot.offset) {}
 
-  /// For one record of each kind. False only while the engine is paused.
+  /// For two votes, and a decision of each kind. False only while the engine is paused.
   bool has_room() const;
+
+  /// The node begins an entry vote that cannot decide the step.
+  void note_entry(const StepId& id);
 
   // Each returns false if the node has halted, and the ballot must not go on.
 
   /// The node's last vote is about to leave, so others may decide the step.
-  bool note_vote(const StepId& id, bool is_unawaited);
+  bool note_vote(const StepId& id, Waiter waiter = Waiter::own_call);
   /// The node has a decision that it shows to nobody yet. The step stays in doubt.
   bool note_unconfirmed(const VoteMessage& decision);
   bool note_decision(const VoteMessage& decision);
@@ -51,7 +57,9 @@ class VoteLedger {
   /// The steps that may have been decided without this node hearing of it, or confirming it.
   std::vector<StepId> undecided() const;
   /// Of those, for how long the oldest that a call may wait for has been seen by this function.
-  Duration longest_doubt(Time now);
+  Duration longest_doubt(Time now, bool other_nodes_wait);
+  /// The steps that wait for any vote, and that this function has seen to do so for `least`.
+  StepFilter open_steps(Time now, Duration least);
   /// Tells the ranks how their open steps were decided, given the decisions that others know of.
   /// It writes them where the leaders would have, so that there is room for any number.
   void publish_verdict(std::span<const VoteMessage> decisions) const;
@@ -64,7 +72,11 @@ class VoteLedger {
   struct Doubt {
     std::uint64_t step;
     SlotPlace slot;
-    bool is_unawaited;
+    Waiter waiter;
+    Time since = kNever;
+  };
+  struct Entry {
+    std::uint64_t step;
     Time since = kNever;
   };
   struct Unshown {
@@ -78,6 +90,7 @@ class VoteLedger {
 
   const Node& node_;
   std::map<std::uint64_t, Doubt> in_doubt_;  ///< By context.
+  std::map<std::uint64_t, Entry> entries_;   ///< Likewise, of steps that are not yet in doubt.
   /// By log: the decisions that its writer may not have shown to the node's ranks. That is its
   /// last one, and from the halt on, when it shows none, the last of each team or plan.
   std::vector<std::vector<Unshown>> unshown_;

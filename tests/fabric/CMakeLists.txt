@@ -37,12 +37,20 @@ add_fabric_fault_test(load_hostile 2 LABELS no-sanitizer)
 add_fabric_fault_test(bulk_pause_engine_2s 3 LABELS no-sanitizer)
 add_fabric_fault_test(bulk_wake_engine_while_settling 4 LABELS no-sanitizer)
 add_fabric_fault_test(bulk_withdraw 5 LABELS no-sanitizer)
+add_fabric_fault_test(stop_node 6 LABELS no-sanitizer)
+add_fabric_fault_test(cut_node 7 LABELS no-sanitizer)
+add_fabric_fault_test(resume_kill_node 8 LABELS no-sanitizer)
+add_fabric_fault_test(dead_card 9 LABELS no-sanitizer)
+add_fabric_fault_test(kill_rank_beside_dead_card 10 LABELS no-sanitizer)
 
-foreach(class StartUp Engines Brinewave DeadPort ShortCut StuckConnections BrokenConnections
+foreach(class StartUp Engines Brinewave DeadPort ShortCut CutsInTurn StuckConnections BrokenConnections
               FailedWrite)
   add_fabric_test(${class} LABELS no-sanitizer
                   COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_fabric.py ${class})
 endforeach()
+
+add_fabric_test(DeadCard LABELS no-sanitizer
+                COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_detours.py DeadCard)
 
 foreach(class Strangers FirstWrite Descriptors)
   add_fabric_test(${class} LABELS no-sanitizer

@@ -201,6 +201,19 @@ class ShortCut(LinkTest):
 
 
 class CutsInTurn(LinkTest):
+    def test_are_harmless_though_tcp_tries_again_only_within_them(self):
+        """It does so after 3, 6.2 and 12.6 s. All times are tripled, to suit a busy machine."""
+        self.start_nodes("--silence 9s")
+        self.await_rounds()
+        for cut, respite in (3.3, 2.5), (6, 0):
+            self.cut()
+            time.sleep(cut)
+            self.heal()
+            time.sleep(respite)
+        self.expect_success()
+
+
+class QuickCutsInTurn(LinkTest):
     """It counts on free cores in each respite, so it is not in CTest."""
 
     def test_are_harmless(self):

@@ -31,7 +31,11 @@ Message draw_payload(FuzzedDataProvider& input) {
           .has_halted = flag(),
           .hears_late = flag(),
           .greets = flag(),
-          .pause = {date(), date(), draw<std::int64_t>(input, 7)}};
+          .paused_since = date(),
+          .paused_until = date(),
+          .paused_rank = draw<std::int32_t>(input, 7),
+          .overdue_vote = draw<std::uint16_t>(input, 600),
+          .missed_contact = flag()};
       append(payload, bytes_of(head));
     } else if (what == 3) {
       constexpr std::size_t kSummaryBytes = 29;  // With the state of four nodes.

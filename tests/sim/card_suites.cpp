@@ -113,9 +113,8 @@ void run_card_speeds(std::uint64_t seed, Dice& dice, const Player& play) {
   const Duration alone = time_of_step(scenario, play);
   // The speed of the second card in thousandths of the first's, and what a step may take in
   // percent.
-  // Two timings of one card alone differ by up to 8%.
   constexpr auto kCases =
-      std::to_array<std::pair<int, int>>({{1000, 60}, {500, 80}, {100, 110}, {10, 110}, {1, 110}});
+      std::to_array<std::pair<int, int>>({{1000, 60}, {500, 80}, {100, 102}, {10, 102}, {1, 102}});
   const auto [speed, most] = kCases[seed % kCases.size()];
   scenario.rails = 2;
   scenario.card_rates[dice.below(2)] = kCardRate * speed / 1000;
@@ -124,8 +123,8 @@ void run_card_speeds(std::uint64_t seed, Dice& dice, const Player& play) {
              100 * together / alone);
   if (100 * together <= most * alone) return;
   throw Violation(
-      "a step takes {} us on one card, and {} us with another of {} times its speed: {}",
-      alone / 1us, together / 1us, speed / 1000.0, describe(scenario));
+      "a step takes {}% of its {} us on one card, with another of {} times its speed: {}",
+      100 * together / alone, alone / 1us, speed / 1000.0, describe(scenario));
 }
 
 void run_bonds(std::uint64_t /*seed*/, Dice& dice, const Player& play) {

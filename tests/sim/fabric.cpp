@@ -80,9 +80,10 @@ void Fabric::start(Port& source, const FabricCard::Write& write) {
     throw Violation("rings: node {} writes beyond a card's memory", source.node_);
   const Bytes bytes = source.memory().subspan(write.from, write.bytes);
   const int connection = source.connection_[write.peer];
-  const Packet head(bytes.begin(), bytes.begin() + sizeof(FrameHead));
+  // A renewal may write a frame again, but only with the very same bytes and label.
+  const Packet frame(bytes.begin(), bytes.end());
   const bool is_repeated =
-      std::exchange(source.heads_[{write.peer, write.to}], head) == head && connection != 0;
+      std::exchange(source.frames_[{write.peer, write.to}], frame) == frame && connection != 0;
   if (const Extent place{write.to, write.bytes}; place.bytes != RingLayout::kWordBytes) {
     for (const Port::Unread& unread : target.unread_) {
       if (overlap(unread.place, place) && (!is_repeated || unread.label != write.label))

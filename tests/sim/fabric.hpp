@@ -61,8 +61,8 @@ class Fabric final : Actor {
     std::map<int, int> connection_;  ///< Counts the renewals.
     /// By peer and connection.
     std::map<std::pair<int, int>, Time> retry_at_;
-    /// By peer and place in its memory: the head of the last frame, which tells a repeated one.
-    std::map<std::pair<int, std::size_t>, Packet> heads_;
+    /// By peer and place in its memory: the last frame, which tells a repeated one.
+    std::map<std::pair<int, std::size_t>, Packet> frames_;
     /// By peer, when a spare's connection will stand. Never, once it has been used.
     std::vector<std::map<int, Time>> spares_;
   };

@@ -87,6 +87,27 @@ void run_fabric_cuts(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+void run_fabric_detours(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_rough_job(dice, 3);
+  scenario.rails = 2;
+  scenario.has_many_paths = true;
+  scenario.must_succeed = true;
+  scenario.longest_think = dice.one_of({5ms, 2000ms});
+  Fault fault = draw_fault(dice, scenario, dice.one_of({Type::cut_link, Type::cut_link_one_way}));
+  fault.only_fabric = true;
+  fault.fails_writes = dice.chance(0.3);
+  scenario.faults = {fault};
+  if (fault.length != Fault::kForever) {
+    fault.after = fault.length + dice.up_to(2s);
+    scenario.faults.push_back(fault);
+  }
+  if (dice.chance(0.5)) {
+    scenario.card_troubles = {
+        {.node = scenario.node_of[fault.rank], .loss = 1, .after_pieces = dice.scale(200)}};
+  }
+  play(scenario);
+}
+
 void run_spoilt_rings(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_fabric_job(dice, 2);
   scenario.ring_bytes = 16 << 10;

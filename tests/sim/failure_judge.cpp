@@ -17,8 +17,6 @@ constexpr Duration kBeforeTheHalt = 1s;
 
 /// A connection that waits asks its peer this often, so it may miss a shorter life of its link.
 constexpr Duration kProbePeriod = 250ms;
-/// What the job may queue on a network of steady speed.
-constexpr Duration kShortQueue = 250ms;
 /// The most by which an overload puts off the error for a dead link.
 constexpr Duration kLongestOverload = 6500ms;
 /// A path that takes this much carries the verdict.
@@ -78,7 +76,7 @@ void FailureJudge::on_error(int rank, const Cause& cause, bool is_agreed) {
 }
 
 void FailureJudge::check_progress() const {
-  if (stage_.now() - last_progress_ >
+  if (stage_.now() - std::max(last_progress_, stage_.new_data_at) >
       kHang + stage_.scenario.longest_think + 30 * stage_.scenario.distance())
     report_hang();
 }
@@ -365,8 +363,10 @@ std::vector<int> FailureJudge::circles() const {
   const Time first_halt = std::ranges::min(fates_, {}, &Fate::halted).halted;
   // A cut drops datagrams as they set out, so its node misses them for as long as they travel.
   Time from = first_halt - kBeforeTheHalt - stage_.scenario.distance();
-  // A single fault that was over well before the first node ended splits nothing.
-  if (faults() == 1 && stage_.scenario.distance() == Duration{})
+  // Beyond P6: where the verdict is quick, a single fault that was over well before the first node
+  // ended splits nothing.
+  if (faults() == 1 && stage_.scenario.distance() == Duration{} &&
+      stage_.scenario.weather.port_rate == 0)
     from = std::max(from, std::ranges::min(fates_, {}, &Fate::ended).ended - kSettling);
   std::vector<int> circles(stage_.scenario.ranks());
   for (int rank = 0; rank < std::ssize(circles); ++rank) {

@@ -92,8 +92,10 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   if (!crossed) return stage_.record("  dropped at the uplink");
   std::optional<Time> passed = pass_shallow_ports(from, to, *crossed, datagram.size());
   if (!passed) return stage_.record("  dropped at a shallow port");
-  passed = cards_.pass(from, to, thread, datagram, *passed);
+  const Time at_card = *passed;
+  passed = cards_.pass(from, to, thread, datagram, at_card);
   if (!passed) return stage_.record("  dropped at a card");
+  if (*passed - at_card > kShortQueue) card_waits_.push_back({from, to, {at_card, *passed}});
   Packet packet;
   packet.reserve(datagram.size());
   for (const Bytes part : {bytes_of(header), datagram.payload}) {
@@ -105,9 +107,19 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   if (to == 0 && overflows_port(arrival, datagram.size()))
     return stage_.record("  dropped at the port");
   if (to == 0) arrival = pass_port(inward_, weather.slow_rate_in, arrival, datagram.size());
+  if (stage_.scenario.may_crawl) note_new_data(thread, datagram, arrival);
   if (from != 0 || weather.slow_rate_out == 0) return deliver(socket, arrival, std::move(packet));
   outward_queue_.push({arrival, to, &socket, std::move(packet)});
   stage_.run_by(*this, arrival);
+}
+
+void Network::note_new_data(int thread, const Outgoing& datagram, Time arrival) {
+  const Header& header = datagram.header;
+  if (header.kind > Kind::reply) return;
+  std::uint64_t& next = next_numbers_[{thread, header.sender, datagram.peer}];
+  if (header.number < next) return;
+  next = header.number + 1;
+  stage_.new_data_at = std::max(stage_.new_data_at, arrival);
 }
 
 void Network::note_loss(const Fault* cut, Kind kind, bool is_idle) {
@@ -161,7 +173,10 @@ std::optional<Time> Network::cross_uplink(int from, int to, std::size_t bytes) {
   Time& busy_until = uplink_busy_until_[half_of(from)];
   if (busy_until > stage_.now() + weather.uplink_queue) return std::nullopt;
   const Duration on_wire((bytes + kIpAndUdpHeaders) * 8'000'000'000 / weather.uplink_rate);
-  return busy_until = std::max(busy_until, stage_.now()) + on_wire;
+  busy_until = std::max(busy_until, stage_.now()) + on_wire;
+  if (busy_until - stage_.now() > kShortQueue)
+    stage_.port_waits.push_back({stage_.now(), busy_until});
+  return busy_until;
 }
 
 /// When the datagram is past the ports of both its nodes, unless it finds a queue full.
@@ -213,7 +228,15 @@ std::uint64_t Network::overflows() const {
   return total;
 }
 
-void Network::cut(const Fault& fault) { cuts_.push_back({fault, stage_.now() + fault.length}); }
+void Network::cut(const Fault& fault) {
+  cuts_.push_back({fault, stage_.now() + fault.length});
+  // A slow card excuses nothing, unless what it has queued is all that still arrives.
+  for (const auto& [from, to, wait] : card_waits_) {
+    if (wait.ended > stage_.now() && !fault.is_partial() &&
+        fault.drops(from, to, false, stage_.scenario.node_of))
+      stage_.port_waits.push_back(wait);
+  }
+}
 
 /// Another node's cut lies behind node 0's slow port, so it also drops what was queued before it.
 const Fault* Network::find_cut(int from, int to, std::size_t bytes, bool behind_port) const {

@@ -81,6 +81,12 @@ class Network final : Actor {
   std::uint64_t most_deposits() const { return std::ranges::max(deposits_); }
 
  private:
+  struct CardWait {
+    int from;
+    int to;
+    Stretch wait;
+  };
+
   struct Cut {
     Fault fault;
     Time until;
@@ -102,6 +108,7 @@ class Network final : Actor {
 
   void act() override;
   const Fault* find_cut(int from, int to, std::size_t bytes, bool behind_port) const;
+  void note_new_data(int thread, const Outgoing& datagram, Time arrival);
   void note_loss(const Fault* cut, Kind kind, bool is_idle);
   void deliver(Socket& socket, Time arrival, Packet packet);
   std::optional<Time> cross_uplink(int from, int to, std::size_t bytes);
@@ -116,8 +123,10 @@ class Network final : Actor {
   std::vector<Socket*> rank_sockets_;
   std::vector<Cut> cuts_;
   int lost_acks_ = 0;
-  IdleTalk idle_talk_;
-  IdleTalk tellers_idle_talk_;
+  std::vector<CardWait> card_waits_;
+  std::map<std::array<int, 3>, std::uint64_t> next_numbers_;  ///< By thread, sender and peer.
+  IdleTalk idle_talk_{stage_, true};
+  IdleTalk tellers_idle_talk_{stage_, false};
   Time last_piece_at_;
   Duration longest_lull_{};
   Port inward_;

@@ -64,9 +64,13 @@ void Rank::open(int call) {
   steps_.add(vote.id.context, team_of(call));
   Step& step = steps_.open(vote, schedule.get());
   if (!schedule) {
-    steps_.start(step, part.values, one_sided_.mark(), engine_.clock());
+    std::array<std::byte, kMaxVoteValues> room;
+    Bytes values = part.values;
+    if (script_.calls[call].has_wide_sums()) values = widen(values, Scalar::f64, room);
+    steps_.start(step, values, one_sided_.mark(), engine_.clock());
     judges_.steps.on_vote(call, member);
   }
+  stage_.open_calls[rank_].insert(vote.id);
   requests_[call] = {std::move(schedule), &step, member};
   wake_worker();
   on_enter(call);
@@ -83,6 +87,7 @@ void Rank::start(int call) {
 bool Rank::conclude(int call) {
   if (requests_.at(call).step->state() != Step::State::decided) return false;
   const Request request = std::move(requests_.extract(call).mapped());
+  stage_.open_calls[rank_].erase(script_.calls[call].id);
   const VoteMessage& decision = request.step->decision();
   judges_.steps.on_result(call, request.member,
                           decision.header.agreed() ? Result::success : Result::mismatch,
@@ -104,6 +109,7 @@ bool Rank::withdraw(int call) {
   if (!step.has_given_back()) return false;
   const Request request = std::move(requests_.extract(call).mapped());
   steps_.close(*request.step);
+  stage_.open_calls[rank_].erase(script_.calls[call].id);
   judges_.steps.on_withdraw(call, request.member);
   return true;
 }

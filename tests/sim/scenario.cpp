@@ -55,6 +55,10 @@ bool Fault::drops(int from, int to, bool is_large, const std::vector<int>& node_
   }
 }
 
+int Scenario::rank_on(int node) const {
+  return static_cast<int>(std::ranges::find(node_of, node) - node_of.begin());
+}
+
 Duration Scenario::time_to_be_heard() const {
   const bool loses = weather.loss != 0 || weather.corrupt != 0 || profile.corrupt != 0;
   return (loses ? 150ms : 50ms) + 4 * (weather.delay + weather.jitter);

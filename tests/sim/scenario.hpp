@@ -158,10 +158,11 @@ struct Scenario {
   std::uint64_t most_blocks = 1 << 14;  ///< In one call.
   Duration longest_think = 5ms;
   Duration join_limit = 3s;
-  bool is_mutual = false;     ///< The blocks of `beside_bulk` go both ways.
-  bool waits_again = false;   ///< After a `late_barrier` node 0 waits in one without node 1.
-  int plan_starter = -1;      ///< A rank that starts the `dropped_plan` instead.
-  bool leaves_early = false;  ///< One rank leaves while the others make a call of the world.
+  bool is_mutual = false;          ///< The blocks of `beside_bulk` go both ways.
+  bool waits_again = false;        ///< After a `late_barrier` node 0 waits in one without node 1.
+  int plan_starter = -1;           ///< A rank that starts the `dropped_plan` instead.
+  bool starts_plan_first = false;  ///< It does so seconds before the others drop it.
+  bool leaves_early = false;       ///< One rank leaves while the others make a call of the world.
 
   /// Most blocking calls are the two exchanges of a large allreduce.
   bool sums_in_slices = false;
@@ -184,6 +185,8 @@ struct Scenario {
   std::vector<Fault> faults;
   /// If the faults overlap or come in turn, even where P7 would let them go either way.
   bool must_succeed = false;
+  /// A step may take any time on its network, so a new piece of data counts as progress.
+  bool may_crawl = false;
   bool has_known_bugs = true;  ///< If its suite has any.
 
   std::optional<Driver> forced_driver;
@@ -199,6 +202,7 @@ struct Scenario {
   Duration distance() const { return weather.delay >= 150ms ? weather.delay : Duration{}; }
   /// Of IP and UDP.
   std::size_t header_bytes() const { return is_ipv6 ? 48 : 28; }
+  int rank_on(int node) const;
   int ranks() const { return static_cast<int>(node_of.size()); }
 };
 

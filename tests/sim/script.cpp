@@ -142,7 +142,7 @@ class Writer {
     if (operation != Operation::allreduce) return call;
     call.arguments.scalar = dice_.one_of({Scalar::i64, Scalar::f64});
     call.arguments.reduction = dice_.one_of({Reduction::sum, Reduction::min, Reduction::max});
-    call.arguments.bytes = dice_.chance(0.3) ? kMaxVoteValues : 8 * dice_.scale(kMaxVoteValues / 8);
+    call.set_vote_bytes(dice_.chance(0.3) ? kMaxVoteValues : 8 * dice_.scale(kMaxVoteValues / 8));
     return call;
   }
 
@@ -346,7 +346,7 @@ class Writer {
     };
     for (int left = 600; left > 0; --left) {
       Call call = vote(1, Operation::allreduce);
-      call.arguments.bytes = kMaxVoteValues;
+      call.set_vote_bytes(kMaxVoteValues);
       call.id = {dice_.next(), scenario_.first_step};
       open.push_back(add(call));
       for (const int rank : members(call)) emit(rank, Type::open, open.back());
@@ -448,9 +448,10 @@ class Writer {
     call.id = {dice_.next(), scenario_.first_step};
     const int index = add(call);
     for (int rank = 0; rank < ranks_; ++rank) {
-      emit(rank, Type::think, 0, 3s / 1us);
+      const bool is_first = rank == scenario_.plan_starter && scenario_.starts_plan_first;
+      if (!is_first) emit(rank, Type::think, 0, 3s / 1us);
       if (rank == scenario_.plan_starter) {
-        emit(rank, Type::think, 0, dice_.below(2s / 1us));
+        if (!is_first) emit(rank, Type::think, 0, dice_.below(2s / 1us));
         for (const Type type : {Type::open, Type::start, Type::wait}) emit(rank, type, index);
       } else {
         emit(rank, Type::bid_farewell, index);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/wide_sum.hpp"
 #include "scenario.hpp"
 #include "shm/slot.hpp"
 
@@ -51,6 +52,15 @@ struct Call {
   std::vector<Touch> touches = {};
 
   bool must_mismatch() const { return dissenter >= 0 || is_abandoned; }
+  /// As in the library, whose votes carry floating-point sums in a wider form.
+  bool has_wide_sums() const {
+    return arguments.operation == Operation::allreduce && arguments.scalar == Scalar::f64 &&
+           arguments.reduction == Reduction::sum;
+  }
+  /// Of a reduction: it gets as many values as take about so many bytes in a vote.
+  void set_vote_bytes(std::uint64_t bytes) {
+    arguments.bytes = has_wide_sums() ? divide_up(bytes, kWideSumBytes) * sizeof(double) : bytes;
+  }
   bool moves_blocks() const { return arguments.operation < Operation::barrier; }
   Pattern pattern() const { return static_cast<Pattern>(arguments.operation); }
 };

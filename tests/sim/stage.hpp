@@ -4,11 +4,13 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <stdexcept>
 #include <utility>
 
 #include "scenario.hpp"
 #include "scheduler.hpp"
+#include "shm/vote_header.hpp"
 
 namespace landfall::sim {
 
@@ -19,6 +21,9 @@ class Violation : public std::runtime_error {
   explicit Violation(fmt::format_string<Args...> text, Args&&... args)
       : std::runtime_error(fmt::format(text, std::forward<Args>(args)...)) {}
 };
+
+/// What the job may queue on a network of steady speed.
+inline constexpr Duration kShortQueue = 250ms;
 
 struct Stretch {
   Time began;
@@ -67,7 +72,10 @@ class Stage : public Scheduler {
   /// alarms.
   StretchesByLink link_losses;
   StretchesByLink link_needs;       ///< Likewise, more than IdleTalk too.
-  std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port.
+  std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port, or in a long queue.
+  Time new_data_at;                 ///< When the last new piece of data arrives.
+  /// By rank: the steps of the calls that it has begun, and that have yet to return.
+  std::vector<std::set<StepId>> open_calls = std::vector<std::set<StepId>>(scenario.ranks());
   /// Called wherever a fault may strike `node`.
   std::function<void(int node)> on_moment;
 

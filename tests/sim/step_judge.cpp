@@ -27,6 +27,17 @@ T combined(Reduction reduction, const std::vector<Bytes>& shares, std::size_t in
   return total;
 }
 
+std::vector<std::byte> sum_in_turn(const std::vector<Bytes>& shares) {
+  std::array<std::byte, kMaxVoteValues> total_room;
+  std::array<std::byte, kMaxVoteValues> room;
+  const std::span total = widen(shares[0], Scalar::f64, total_room);
+  for (const Bytes share : std::span(shares).subspan(1))
+    add_wide_sums(total.data(), widen(share, Scalar::f64, room));
+  std::vector<std::byte> values(shares[0].size());
+  narrow(total, Scalar::f64, values.data());
+  return values;
+}
+
 /// What lies before and after `hole`.
 std::array<Block, 2> without(const Block& block, const Extent& hole) {
   const std::uint64_t end = block.offset + block.contents.size();
@@ -264,8 +275,17 @@ void StepJudge::check_reduction(int call, Bytes values) const {
   if (arguments.operation != Operation::allreduce) return;
   std::vector<Bytes> shares;
   for (const Attendance& each : records_[call].members) shares.emplace_back(each.part.values);
+  std::vector<std::byte> narrowed(arguments.bytes);
+  if (script_.calls[call].has_wide_sums()) {
+    if (values.size() != arguments.bytes / sizeof(double) * kWideSumBytes)
+      throw Violation("P1: {} has a result of {} bytes", name(call), values.size());
+    narrow(values, Scalar::f64, narrowed.data());
+    if (narrowed != sum_in_turn(shares))
+      throw Violation("P1: the bits of {} depend on the order of its votes", name(call));
+    values = narrowed;
+  }
   for (std::size_t i = 0; i < arguments.bytes / 8; ++i) {
-    // The order of a sum of doubles is the library's to choose.
+    // A plain sum of doubles rounds more often.
     const bool right = arguments.scalar == Scalar::i64
                            ? element<std::int64_t>(values, i) ==
                                  combined<std::int64_t>(arguments.reduction, shares, i)

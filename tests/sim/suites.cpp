@@ -5,6 +5,7 @@
 
 #include "card_suites.hpp"
 #include "data_path_suites.hpp"
+#include "directed_suites.hpp"
 #include "fabric_suites.hpp"
 #include "failure/contacts.hpp"
 #include "shm/job_map.hpp"
@@ -282,6 +283,7 @@ void run_lossy_dead_link(std::uint64_t /*seed*/, Dice& dice, const Player& play)
   Scenario scenario = draw_job(dice, 3, 3);
   scenario.work = Scenario::Work::entangled;
   scenario.weather = {.delay = 2ms, .jitter = 3ms, .reorder = 1, .loss = 0.25};
+  scenario.may_crawl = true;
   scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice, Type::cut_link))};
   scenario.faults[0].length = Fault::kForever;
   play(scenario);
@@ -435,6 +437,7 @@ void run_queued_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 /// The same, but the data is for a node that is lost, so it may show nobody how long to wait.
 void run_queued_vote_lost_node(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_queued_vote(dice, dice.one_of({Type::crash_node, Type::cut_node}));
+  scenario.may_crawl = true;
   scenario.faults[0].length = Fault::kForever;
   play(scenario);
 }
@@ -502,6 +505,17 @@ void run_shallow_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play)
 template <std::uint64_t kRate>
 void run_choked_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(draw_shallow_ports(dice, kRate));
+}
+
+/// A node behind such ports is paused or cut off for about the silence limit, and is back long
+/// before the slow verdict ends.
+void run_choked_return(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_shallow_ports(dice, dice.one_of({200'000, 400'000, 1'000'000}));
+  scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice, Type::pause_rank))};
+  scenario.faults[0].rank = dice.between(0, 1);
+  scenario.faults[0].other = scenario.node_of[1 - scenario.faults[0].rank];
+  scenario.faults[0].length = 3s + dice.up_to(2s);
+  play(scenario);
 }
 
 /// The ports have room for only one or two datagrams, so they drop with hardly any delay.
@@ -618,6 +632,7 @@ void run_lost_contacts(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 /// Links die between fast nodes, while the job keeps a slow port busy.
 void run_links_in_overload(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_slow_port(dice, dice.between(4, 6), 512 << 10);
+  scenario.may_crawl = true;
   for (int left = dice.between(1, 2); left > 0; --left) {
     Fault fault = draw_fault(dice, scenario, draw_fault_type(dice, Type::cut_link));
     fault.length = Fault::kForever;
@@ -713,10 +728,6 @@ void run_narrow_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
-int rank_on(const Scenario& scenario, int node) {
-  return static_cast<int>(std::ranges::find(scenario.node_of, node) - scenario.node_of.begin());
-}
-
 /// A link dies once its vote has passed, and loses only the acknowledgments of the late vote.
 Scenario draw_spent_vote(Dice& dice) {
   const int nodes = dice.between(3, 8);
@@ -728,7 +739,7 @@ Scenario draw_spent_vote(Dice& dice) {
   const Fault start{.type = Type::pause_rank, .length = 1us};
   scenario.faults = {start,
                      {.type = Type::cut_link_one_way,
-                      .rank = rank_on(scenario, 0),
+                      .rank = scenario.rank_on(0),
                       .other = 1,
                       .length = 9s,
                       .after = 500ms + dice.up_to(2s),
@@ -737,20 +748,21 @@ Scenario draw_spent_vote(Dice& dice) {
   return scenario;
 }
 
-void run_spent_vote_beside_wait(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
-  Scenario scenario = draw_spent_vote(dice);
-  scenario.waits_again = true;
-  play(scenario);
-}
-
 /// In the other direction the link loses that vote, and must end the job.
 void run_spent_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_spent_vote(dice);
   play(scenario);
-  scenario.faults[1].rank = rank_on(scenario, 1);
+  scenario.faults[1].rank = scenario.rank_on(1);
   scenario.faults[1].other = 0;
   scenario.must_succeed = false;
   if (!play(scenario).failed) throw Violation("P4: a vote was lost for seconds without an error");
+}
+
+void run_spent_vote_beside_wait(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_spent_vote(seed, dice, [&](Scenario scenario) {
+    scenario.waits_again = true;
+    return play(scenario);
+  });
 }
 
 /// A link is dead while all destroy a plan. It is needed only if a member starts that plan instead.
@@ -765,7 +777,7 @@ void run_dropped_plan(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const Fault start{.type = Type::pause_rank, .length = 1us};
   scenario.faults = {start,
                      {.type = dice.one_of({Type::cut_link, Type::cut_link_one_way}),
-                      .rank = rank_on(scenario, node),
+                      .rank = scenario.rank_on(node),
                       .other = (node + dice.between(1, nodes - 1)) % nodes,
                       .length = 11s,
                       .after = 1s + dice.up_to(1s),
@@ -1081,12 +1093,12 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"faults", 40'000, run_faults},
     {"single_fault", 10'000, run_single_fault},
     {"dying_node", 2000, run_dying_node},
-    {"late_engines", 2000, run_late_engines, kLate, 4, 6s},
-    {"dying_in_overflow", 1000, run_dying_in_overflow, kLate, 4, 5500ms},
+    {"late_engines", 2000, run_late_engines},
+    {"dying_in_overflow", 1000, run_dying_in_overflow, kLate, 1, 5600ms},
     {"overlaps", 40'000, run_overlaps},
     {"in_turn", 20'000, run_in_turn},
-    {"strays_in_turn", 2000, run_strays_in_turn, kLate, 300, 9s},
-    {"lossy_dead_link", 2000, run_lossy_dead_link, kLate, 12, 8s},
+    {"strays_in_turn", 2000, run_strays_in_turn, kLate, 8, 7500ms},
+    {"lossy_dead_link", 2000, run_lossy_dead_link},
     {"short_respites", 20'000, run_short_respites},
     {"cuts_at_leaving", 2000, run_cuts_at_leaving},
     {"crowded_alarm", 2000, run_crowded_alarm},
@@ -1096,7 +1108,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"narrow_link", 1000, run_narrow_link},
     {"tiny_link", 1000, run_tiny_link},
     {"spent_vote", 500, run_spent_vote},
-    {"spent_vote_beside_wait", 10, run_spent_vote_beside_wait, kEnds, 10},
+    {"spent_vote_beside_wait", 500, run_spent_vote_beside_wait},
     {"dropped_plan", 2000, run_dropped_plan},
     {"black_hole", 3000, run_black_hole},
     {"uplink", 1000, run_uplink},
@@ -1105,15 +1117,16 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"slow_port_faults", 2000, run_slow_port_faults, kLateOrWrong, 3},
     {"slow_port_pause", 2000, run_slow_port_pause},
     {"slow_verdict", 2000, run_slow_verdict},
-    {"lossy_verdict", 2000, run_lossy_verdict, kLate, 80, 6s},
-    {"shallow_verdict", 500, run_shallow_verdict, kLate, 200, 10s},
-    {"choked_verdict", 400, run_choked_verdict<400'000>, kLate, 400, 12s},
-    {"choked_verdict_200", 200, run_choked_verdict<200'000>, kLate, 200, 20s},
-    {"choked_verdict_100", 200, run_choked_verdict<100'000>, kLateOrWrong, 200, 30s},
-    {"choked_verdict_64", 200, run_choked_verdict<64'000>, kLateOrWrong, 200, 30s},
+    {"lossy_verdict", 2000, run_lossy_verdict, kLate, 6, 5200ms},
+    {"shallow_verdict", 500, run_shallow_verdict, kLate, 190, 7600ms},
+    {"choked_verdict", 400, run_choked_verdict<400'000>, kLate, 290, 7s},
+    {"choked_verdict_200", 200, run_choked_verdict<200'000>, kLate, 197, 10s},
+    {"choked_verdict_100", 200, run_choked_verdict<100'000>, kLate, 200, 12s},
+    {"choked_verdict_64", 200, run_choked_verdict<64'000>, kLate, 200, 14s},
     {"choked_verdict_24", 0, run_choked_verdict<24'000>},
     {"choked_verdict_16", 0, run_choked_verdict<16'000>},
-    {"policed_verdict", 200, run_policed_verdict, kLate, 200, 20s},
+    {"choked_return", 200, run_choked_return, kLate, 42, 8s},
+    {"policed_verdict", 200, run_policed_verdict, kLate, 125, 12s},
     {"long_path", 5000, run_long_path},
     {"long_path_in_time", 500, run_long_path_in_time, kLate, 150, 22s},
     {"long_confirmation", 3000, run_long_confirmation},
@@ -1133,12 +1146,19 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"hidden_verdict", 500, run_hidden_verdict, kLateWrongOrSplit, 300},
     {"queued_vote", 10'000, run_queued_vote},
     {"suspension", 2000, run_suspension},
+    {"slices", 1000, run_slices},
+    {"late_echo", 2000, run_late_echo},
+    {"lost_in_turn", 2000, run_lost_in_turn},
+    {"started_plan_dropped", 2000, run_started_plan_dropped},
+    {"lossy_respites", 1000, run_lossy_respites},
+    {"deaf_at_leaving", 2000, run_deaf_at_leaving},
     {"prompt", 2000, run_prompt},
     {"stalled_lanes", 10'000, run_stalled_lanes},
     {"fabric", 10'000, run_fabric},
     {"fabric_faults", 10'000, run_fabric_faults},
     {"dead_fabric", 5000, run_dead_fabric},
-    {"fabric_cuts", 5000, run_fabric_cuts, {"has not answered full-size datagrams"}, 1},
+    {"fabric_cuts", 5000, run_fabric_cuts},
+    {"fabric_detours", 5000, run_fabric_detours},
     {"spoilt_rings", 2000, run_spoilt_rings},
     {"calm_fabric", 2000, run_calm_fabric},
     {"lent_pages", 20'000, run_lent_pages},
@@ -1148,7 +1168,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"large_pencils", 4000, run_large_pencils},
     {"tellers", 7000, run_tellers, kLateOrWrong, 3},
     {"failing_cards", 20'000, run_failing_cards},
-    {"cards_and_faults", 20'000, run_cards_and_faults, kLate, 1, 7s},
+    {"cards_and_faults", 20'000, run_cards_and_faults},
     {"dead_paths", 10'000, run_dead_paths},
     {"busy", 1000, run_busy},
     {"weather", 30'000, run_weather},

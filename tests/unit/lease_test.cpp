@@ -261,7 +261,7 @@ TEST_F(LeaseOfNode, TakesALaneThatWaitsForARanksMemoryForASlowReader) {
   };
   run_without_lane(20s, true);
   EXPECT_FALSE(is_alarmed());
-  EXPECT_TRUE(fake_.status.has_slow_reader) << "or its peers would take the link for dead";
+  EXPECT_TRUE(fake_.status.holds_up_votes) << "or its peers would take the link for dead";
   run_without_lane(fake_.job.silence, false);
   EXPECT_TRUE(is_alarmed());
 }

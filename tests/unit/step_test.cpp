@@ -147,7 +147,7 @@ TEST_F(StepHandler, AVerdictVolunteersOnlySoManyDecisions) {
   VoteMessage decision;
   decision.header.is_last = 1;
   for (auto& context = decision.header.id.context; ++context < 20'000;) {
-    log.note_vote(decision.header.id, false);
+    log.note_vote(decision.header.id);
     log.note_decision(decision);
     if (context % 100 == 0) fake_.pass(control_);
   }

@@ -73,7 +73,7 @@ class OldDecision : public testing::Test {
     decision.header.is_last = 1;
     const Slot slot{};
     VoteLogWriter log(fake_.node, fake_.ranks[0].queues->vote_log, slot);
-    log.note_vote(kStep, false);
+    log.note_vote(kStep);
     log.note_decision(decision);
     for (int left = 6000; left > 0; --left) beat(marks);
     EXPECT_FALSE(fake_.node.has_halted());

@@ -132,6 +132,8 @@ class Connection {
   bool has_unacknowledged() const { return !outbox_.empty(); }
   /// The highest of all that it waits for.
   Stake stake() const;
+  /// For how long the oldest message has been on its way.
+  Duration age_of_messages() const;
   Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }
 
  private:

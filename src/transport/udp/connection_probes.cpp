@@ -27,7 +27,7 @@ Stake Connection::stake() const {
     return Stake::needed;
   Stake highest = Stake::farewell;
   const auto is_needless = [&](const Piece& piece) {
-    if (piece.kind != Kind::message) return false;
+    if (piece.kind != Kind::message) return piece.kind == Kind::cancel;  // Its step is over.
     if (piece.need == LinkNeed::always)
       highest = std::max(highest, socket_.stake_of(peer(), piece.payload()));
     return highest != Stake::needed;
@@ -36,6 +36,16 @@ Stake Connection::stake() const {
     if (!is_needless(free_pieces_[i])) return Stake::needed;
   }
   return outbox_.all_of(is_needless) ? highest : Stake::needed;
+}
+
+Duration Connection::age_of_messages() const {
+  Duration age{};
+  outbox_.all_of([&](const Piece& piece) {
+    if (piece.kind != Kind::message || piece.need != LinkNeed::always) return true;
+    age = std::chrono::microseconds(stamp_of(socket_.now) - piece.address.source);
+    return false;
+  });
+  return age;
 }
 
 /// The probe that is due, as far as the socket's budget allows.
@@ -51,6 +61,8 @@ Path::Probe Connection::take_probe() {
       path.probe_calmly(now);
     } else if (socket_.egress.pacer().rate() != 0) {
       path.scatter_full_probe(now, socket_.egress.random().fraction());
+    } else if (socket_.egress.loses_heartbeats(peer())) {
+      path.probe_urgently(now);
     }
     if (!is_needed() || !budget.take_full(peer(), socket_.egress.node_of(peer()), now,
                                           path.full_probe_at(), stake())) {
@@ -110,13 +122,14 @@ void Connection::scout() {
 void Connection::send_probe(Path::Probe probe, std::span<const Route> routes, std::uint8_t flags) {
   if (const auto hole = outbox_.take_suspected_hole()) on_black_hole(*hole);
   const bool full = probe == Path::Probe::full;
+  // Among so many probes, random loss would soon take several in a row, and pass for an overload.
+  if (full && !socket_.egress.loses_heartbeats(peer())) ++probes_.full_sent;
   announce();
   allowance_.on_demand_sent();
-  Header header{
-      .kind = Kind::probe,
-      .number = ++probes_.sent,
-      .address = {.offset = allowance_.demand(), .source = full ? ++probes_.full_sent : 0},
-      .feedback = report()};
+  Header header{.kind = Kind::probe,
+                .number = ++probes_.sent,
+                .address = {.offset = allowance_.demand(), .source = full ? probes_.full_sent : 0},
+                .feedback = report()};
   const std::size_t size =
       full ? std::min(outbox_.largest_payload(), socket_.egress.sure_payload()) : 0;
   for (const Route route : routes) {

@@ -2,6 +2,7 @@
 
 #include <climits>
 #include <map>
+#include <set>
 
 #include "shm/node.hpp"
 #include "transport/emulation/emulated_link.hpp"
@@ -43,7 +44,20 @@ class Egress {
     if (!is_on_fabric()) mtus_.on_black_hole(node_of(peer), hole, round_trip, now_, pacer_);
   }
   bool is_on_fabric() const { return fabric_mtu_ != 0; }
+  /// Of a fabric: what goes to `peer` must fit inside a datagram that every path takes.
+  void set_detour(int peer, bool has_detour) {
+    if (has_detour) {
+      detours_.insert(peer);
+    } else {
+      detours_.erase(peer);
+    }
+  }
+  bool has_detour(int peer) const { return detours_.contains(peer); }
+  bool has_detours() const { return !detours_.empty(); }
   bool is_at_standstill() const { return node_.status.is_at_standstill.load(); }
+  bool loses_heartbeats(int peer) const {
+    return node_.status.loses_heartbeats[node_of(peer)].load();
+  }
   /// Whether `peer` must be spared most full probes.
   bool spares(int peer) const {
     return node_.status.is_spared[node_of(peer)].load(std::memory_order_relaxed);
@@ -76,7 +90,10 @@ class Egress {
  private:
   /// With the MTU that would leave IPv4 as much payload.
   PathLimits::Limit limit(int peer, int most_mtu = INT_MAX) const {
-    if (is_on_fabric()) return {fabric_mtu_, true};
+    if (is_on_fabric()) {
+      const auto inside = static_cast<int>(kIpAndUdpHeaders + sure_payload());
+      return {has_detour(peer) ? std::min(inside, fabric_mtu_) : fabric_mtu_, true};
+    }
     const PathLimits::Limit path = mtus_.limit(node_of(peer), now_, pacer_);
     return {std::min(path.mtu, most_mtu) - extra_header_bytes(node_.job), path.takes_trains};
   }
@@ -104,6 +121,7 @@ class Egress {
   RailBalancer fabric_balancer_{fabric_links_, fabric_evidence_, 1, 0};
   std::map<int, RailBalancer> balancers_;  ///< By node.
   std::map<int, Routes> routes_;           ///< By peer.
+  std::set<int> detours_;
   Time now_;
 };
 

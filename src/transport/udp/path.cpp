@@ -108,6 +108,8 @@ void Path::on_refused(Time now) {
 
 void Path::probe_calmly(Time now) { full_probe_at_ = now + kFullProbePeriod; }
 
+void Path::probe_urgently(Time now) { full_probe_at_ = now + kUrgentProbePeriod; }
+
 void Path::scatter_full_probe(Time now, double chance) {
   full_probe_at_ -= std::chrono::duration_cast<Duration>((full_probe_at_ - now) * chance / 2);
 }

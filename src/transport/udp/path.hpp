@@ -58,6 +58,7 @@ class Path {
   void on_refused(Time now);
   /// The next full probe is not urgent, however long the silence.
   void probe_calmly(Time now);
+  void probe_urgently(Time now);
   /// Brings the next full probe forward, by more for a higher `chance` in [0, 1). The senders to a
   /// port all fall silent together, and its queue would drop the probes of the same ones each time.
   void scatter_full_probe(Time now, double chance);

@@ -7,10 +7,11 @@
 
 namespace landfall {
 
-/// What depends on an answer. Only a wait that is `needed` ends a job.
+/// What depends on an answer. Only a wait for one of the last two ends a job.
 enum class Stake {
-  farewell,    ///< Nothing, unless this rank learns that a call waits for it.
-  spent_vote,  ///< Nothing, unless the peer's node says that it has long missed a vote.
+  farewell,     ///< Nothing, unless this rank learns that a call waits for it.
+  spent_vote,   ///< Nothing, unless the peer's node says that it has long missed a vote.
+  missed_vote,  ///< Its node may be missing this one. See Inquiries.
   needed,
 };
 
@@ -29,6 +30,7 @@ class ProbeBudget {
   /// link. A peer keeps its turn until it answers, or misses its next probe, which is due at
   /// `next`. No wait holds up one with a higher stake, whose silence would not count meanwhile.
   bool take_full(int peer, int node, Time now, Time next, Stake stake = Stake::needed) {
+    if (stake == Stake::missed_vote) stake = Stake::needed;
     const auto is_taken = [&](const Turn& each) { return each.until > now; };
     auto* turn = std::ranges::find_if(
         turns_, [&](const Turn& each) { return is_taken(each) && each.peer == peer; });

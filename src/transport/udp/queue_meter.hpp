@@ -22,6 +22,11 @@ class QueueMeter {
     return static_cast<WallStamp>(wall.time_since_epoch() / kUnit);
   }
 
+  /// Call before on_arrival(), for a datagram that has `waited` in the socket until `now`.
+  void on_read(Duration waited, Time now) {
+    if (waited >= Counts::kLate) woke_at_ = now;
+  }
+
   /// Call for each datagram whose `stamp` is its sender's clock in microseconds. `sender` is a node
   /// or a rank, and `number` orders its datagrams of one stamp. Returns its delay, or zero for a
   /// stray. The time for which its sender `held` it is a delay, but no queueing.
@@ -38,19 +43,27 @@ class QueueMeter {
       return {};
     }
     const Duration queueing = newest.time_queue(stamp, arrived - held);
+    const bool follows = newest.follow(count);
     newest.stamp = stamp;
     newest.count = count;
     newest.is_known = true;
     const auto delay = static_cast<std::int16_t>(wall_stamp(status_, arrived) - sent) * kUnit;
+    newest.is_in_hole = (!follows || newest.is_in_hole) && arrived - delay < woke_at_ &&
+                        (delay >= Counts::kLate || arrived > woke_at_);
     // Where a cut or a full socket has dropped their successors, some strays seem to be in order.
     if (std::exchange(strays_, std::max(strays_ - 1, 0)) != 0) return {};
     if (delay < Counts::kLate) return delay;
+    if (newest.is_in_hole) return {};
     counts_.late_ms.add(delay.count());
     if (queueing > Counts::kLate / 2) counts_.queued.add();
     counts_.late.add();
     return delay;
   }
 
+  /// Whether its newest datagram was sent while the socket lay unread, and does not follow the one
+  /// before. If the socket was full, all strays of that time seem to be in order. A queue would
+  /// have gone on without a gap.
+  bool is_in_hole(std::size_t sender) const { return newest_[sender].is_in_hole; }
   /// How much longer than the fastest from `sender` its newest datagram has taken.
   Duration queueing(std::size_t sender) const { return newest_[sender].queueing; }
 
@@ -75,17 +88,26 @@ class QueueMeter {
       return queueing = std::max(queueing, Duration{});
     }
 
+    /// Whether `next` continues one of the sender's two series: its pieces or its probes.
+    bool follow(std::uint16_t next) {
+      const auto before = static_cast<std::uint16_t>(next - 1);
+      return before == count || before == std::exchange(other_count, count);
+    }
+
     Time arrived;
     Duration queueing{};
     std::uint32_t stamp = 0;
     std::uint16_t count = 0;
+    std::uint16_t other_count = 0;
     bool is_known = false;
+    bool is_in_hole = false;
   };
 
   const NodeStatus& status_;
   Counts& counts_;
   std::vector<Newest> newest_;  ///< By sender.
-  int strays_ = 0;              ///< Each discredits the next datagram that comes in order.
+  Time woke_at_;
+  int strays_ = 0;  ///< Each discredits the next datagram that comes in order.
 };
 
 }  // namespace landfall

@@ -103,8 +103,11 @@ void UdpEndpoint::close(RegionId id, int target, Closing closing) {
 }
 
 void UdpEndpoint::send(int peer, Bytes message, LinkNeed need) {
-  connection(peer).send_free(
-      {.kind = Kind::message, .flags = 0, .owned = copy_of(message), .need = need});
+  connection(peer).send_free({.kind = Kind::message,
+                              .flags = 0,
+                              .address = {.source = stamp_of(socket_.now)},
+                              .owned = copy_of(message),
+                              .need = need});
 }
 
 void UdpEndpoint::begin(Time now) {
@@ -123,7 +126,10 @@ void UdpEndpoint::receive(Bytes bytes, Duration waited) {
 
 void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   const Header& header = datagram.header;
-  if (header.kind > Kind::probe) return socket_.counts.rejected.add();
+  if (header.kind > Kind::probe) {
+    if (header.kind != Kind::detour || !config_.on_detour) return socket_.counts.rejected.add();
+    return config_.on_detour(header.sender, datagram.payload);
+  }
   egress_.meter().on_receive(egress_.node_of(header.sender), header.feedback.route().rail,
                              sizeof header + datagram.payload.size());
   if (node_.job.rails > 1 && !egress_.is_on_fabric() &&
@@ -138,6 +144,7 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
     is_queued_ |= (header.feedback.flags & Feedback::kQueued) != 0;
   }
   const Arrival arrival{socket_.now - std::max(waited, Duration{}), socket_.now};
+  queue_meter_.on_read(waited, socket_.now);
   measure(header, arrival.queued);
   if (follows(datagram) && train_.from->accept_follower(header, arrival)) {
     train_.step->land(datagram);
@@ -403,10 +410,22 @@ Unanswered UdpEndpoint::longest_wait() const {
   for (std::size_t i = 0; i < connections_.size(); ++i) {
     const Duration silence =
         socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence();
-    if (silence != Duration{} && connections_[i]->stake() == Stake::needed)
+    if (silence != Duration{} && connections_[i]->stake() >= Stake::missed_vote)
       longest.keep_longer({socket_.now - silence, connections_[i]->peer()});
   }
   return longest;
+}
+
+void UdpEndpoint::show_delays() const {
+  const Duration limit = node_.job.silence;
+  for (std::size_t i = 0; i < connections_.size(); ++i) {
+    if (socket_.deadlines[i] == kNever) continue;
+    const Connection& each = *connections_[i];
+    if (each.silence() > limit / 3 && each.stake() != Stake::needed)
+      node_.status.is_unanswered[egress_.node_of(each.peer())].store(true);
+    if (each.age_of_messages() > limit && each.stake() >= Stake::missed_vote)
+      node_.status.sends_overdue_vote.store(true);
+  }
 }
 
 std::vector<int> UdpEndpoint::awaited() const {

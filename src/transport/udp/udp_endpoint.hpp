@@ -26,6 +26,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
     /// Takes a peer's message. False if it is malformed.
     std::function<bool(int peer, Bytes message)> on_message = {};
     StakeOf stake_of = {};
+    std::function<void(int peer, Bytes payload)> on_detour = {};
   };
 
   UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink, Config config);
@@ -59,6 +60,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool finish(bool hurry = false);
 
   Egress& egress() { return egress_; }
+  Time now() const { return socket_.now; }
   Time deadline() const;
   /// Whether finish() may read a block for a second time.
   bool may_resend() const { return socket_.has_losses; }
@@ -67,6 +69,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool has_regions() const { return open_regions_ != 0; }
   /// `node` is the peer here. A wait only for messages that are spent does not count.
   Unanswered longest_wait() const;
+  /// Tells the control thread of peers that have long been silent, and of overdue votes.
+  void show_delays() const;
   /// The peers that have yet to acknowledge something.
   std::vector<int> awaited() const;
 

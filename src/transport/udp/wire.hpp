@@ -13,7 +13,7 @@ enum class Kind : std::uint8_t {
   get,      ///< Carries Operands: see Piece.
   atomic,   ///< Carries Operands.
   reply,    ///< To a get or a fetching atomic.
-  message,  ///< A vote or a decision.
+  message,  ///< A vote or a decision. Its `source` is the stamp of when it was posted.
   ask,      ///< Blocks wait until their targets have opened this region.
   notice,   ///< Answers that, with a bit for each target that has.
   cancel,   ///< No more comes for this region. Its `offset` is credit that will stay unused.
@@ -27,6 +27,8 @@ enum class Kind : std::uint8_t {
   obituary,  ///< The engine of the sending node has died, or it leaves by the decision that
              ///< follows.
   status,    ///< Between the status threads of two engines: see Survey.
+  inquiry,   ///< See Inquiries.
+  detour,    ///< See Detours. On a socket it carries a fabric's datagram, and on a fabric a hail.
 };
 
 enum Flag : std::uint8_t {
