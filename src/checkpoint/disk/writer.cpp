@@ -85,7 +85,7 @@ class Writer {
       desk_.listen(1h);
     } while (!desk_.ending().is_complete);
     const auto exit_if_needless = [&] {
-      pollfd shutdown{kWatchedListenerFd, POLLRDHUP, 0};
+      pollfd shutdown{kWatchedListenerFd, POLLHUP, 0};
       if (::poll(&shutdown, 1, 0) > 0 || desk_.orders().held.empty()) ::_exit(0);
     };
     exit_if_needless();

@@ -18,7 +18,7 @@ inline constexpr int kWriterListenerFd = 3;
 /// Under our launcher, a checkpoint returns before it is written, and only ranks replace a writer.
 /// So a backup is told all that the writer is, and writes if both that and the ranks are killed.
 inline constexpr std::string_view kBackupName = "landfall-backup";
-/// In a backup, the writer's socket. A writer that has done its work shuts it down.
+/// In a backup, the writer's socket. Only a writer that has done its work shuts it down both ways.
 inline constexpr int kWatchedListenerFd = 4;
 
 enum WriterRole : std::uint8_t { kFirstWriter, kReplacement, kBackup };
