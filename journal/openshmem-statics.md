@@ -5,7 +5,8 @@ library had to imitate `fork` and `madvise`, and stop the program's threads whil
 `ptrace` and rewritten imports, and caused some thirty of the `shmem-*` entries in [bugs](bugs/README.md). Six stayed open, since a raw
 system call or a forbidden `ptrace` passes any imitation.
 
-Now the variables stay where they are. Each rank opens its own `/proc/self/mem` and hands the descriptor to its engine.
+Now the variables stay where they are, and [a thread of the target](bugs/static-atomic-is-lost.md) carries out the accesses.
+The rest of this section, the next one and the times are of 0.5.0, where each rank handed its `/proc/self/mem` to its engine.
 
 | Way to write another process's memory | µs for 8 B | 8 KiB | 56 KiB | Verdict |
 |---|--:|--:|--:|---|

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <system_error>
 #include <vector>
 
 #include "executable.hpp"
@@ -10,14 +9,9 @@
 namespace landfall::shmem {
 namespace {
 
-struct Peer {
-  std::uint64_t executable;
-  std::int64_t error;  ///< Why its engine cannot reach its variables, or 0.
-};
-
 /// By PE. Never destroyed, since exit handlers may still make calls.
-std::vector<Peer>& peers() {
-  static auto* const instance = new std::vector<Peer>;
+std::vector<std::uint64_t>& executables() {
+  static auto* const instance = new std::vector<std::uint64_t>;
   return *instance;
 }
 
@@ -27,12 +21,12 @@ void expose_variables() {
   std::vector<std::span<std::byte>> ranges;
   for (const Extent& range : variables())
     ranges.emplace_back(reinterpret_cast<std::byte*>(range.offset), range.bytes);
-  const Peer mine{executable_identity(), detail::Exposure::expose(job(), ranges)};
-  peers().resize(job().size());
-  job().world().allgather(std::array{mine}, peers());
+  detail::Exposure::expose(job(), ranges);
+  executables().resize(job().size());
+  job().world().allgather(std::array{executable_identity()}, executables());
 }
 
-bool runs_this_executable(int pe) { return peers()[pe].executable == executable_identity(); }
+bool runs_this_executable(int pe) { return executables()[pe] == executable_identity(); }
 
 bool is_same_constant(const void* address, std::size_t bytes, int pe) {
   return is_constant(address, bytes) && runs_this_executable(pe);
@@ -40,7 +34,7 @@ bool is_same_constant(const void* address, std::size_t bytes, int pe) {
 
 bool is_symmetric(const void* address, std::size_t bytes, int pe) {
   if (!is_variable(address, bytes)) return job().is_symmetric(address, bytes);
-  return runs_this_executable(pe) && peers()[pe].error == 0;
+  return runs_this_executable(pe);
 }
 
 void* symmetric(const char* argument, const volatile void* address, std::size_t bytes, int pe) {
@@ -49,12 +43,6 @@ void* symmetric(const char* argument, const volatile void* address, std::size_t 
   if (is_variable(place, bytes) && !runs_this_executable(pe)) {
     refuse("{} is a static variable, but PE {} runs another executable: use shmem_malloc", argument,
            pe);
-  }
-  if (is_variable(place, bytes)) {
-    refuse(
-        "{} is a static variable, but PE {} could not open its /proc/self/mem in shmem_init ({}): "
-        "it must be dumpable, or use shmem_malloc",
-        argument, pe, std::generic_category().message(static_cast<int>(peers()[pe].error)));
   }
   if (is_constant(place, bytes)) {
     refuse("{} is a constant, which can only be read, and only from a PE of the same executable",

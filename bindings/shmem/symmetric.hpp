@@ -1,5 +1,5 @@
 // Which memory is symmetric: blocks of the heap, and the executable's writable variables. Those
-// stay where the loader has put them, and the engine reaches them by address.
+// stay where the loader has put them, and a thread of the PE serves them.
 #pragma once
 
 #include <cstddef>
@@ -10,12 +10,7 @@ namespace landfall::detail {
 
 /// The private calls of Job that serve this binding.
 struct Exposure {
-  static int expose(Job& job, std::span<const std::span<std::byte>> ranges) {
-    return job.expose(ranges);
-  }
-  static std::uint64_t load(const Job& job, const void* word, std::size_t bytes) {
-    return job.load_word(word, bytes);
-  }
+  static void expose(Job& job, std::span<const std::span<std::byte>> ranges) { job.expose(ranges); }
   /// The condition reads only symmetric words, so a deadlock in it can be found.
   static void wait_until(Job& job, const std::function<bool()>& condition) {
     job.watch(condition, true);
@@ -42,11 +37,10 @@ void* symmetric(const char* argument, const volatile void* address, std::size_t 
 void* symmetric_words(const char* argument, const volatile void* address, std::size_t word_bytes,
                       int pe, std::size_t count = 1);
 
-/// Reads a symmetric word of this PE. A plain load of a variable could see half of a put.
+/// Reads a symmetric word of this PE.
 template <class T>
 T load_word(const volatile T* word) {
-  static_assert(sizeof(T) >= 2 && sizeof(T) <= 8);
-  return static_cast<T>(detail::Exposure::load(job(), const_cast<const T*>(word), sizeof(T)));
+  return __atomic_load_n(word, __ATOMIC_ACQUIRE);
 }
 
 /// Returns the value that met the comparison.

@@ -225,6 +225,11 @@ uint64_t shmem_signal_fetch(const uint64_t* sig_addr) {
 }
 
 uint64_t shmem_signal_wait_until(uint64_t* sig_addr, int cmp, uint64_t cmp_value) {
-  return guarded(__func__,
-                 [&] { return await_word(signal_word(sig_addr), comparison(cmp), cmp_value); });
+  return guarded(__func__, [&] {
+    const uint64_t* word = signal_word(sig_addr);
+    const landfall::Compare compare = comparison(cmp);
+    uint64_t seen = 0;
+    await([&] { return holds(seen = load_word(word), compare, cmp_value); });
+    return seen;
+  });
 }

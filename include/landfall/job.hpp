@@ -289,8 +289,7 @@ class LANDFALL_API Job {
 
   void check_word(const void* word, std::size_t bytes) const;
   void watch(const std::function<bool()>& condition, bool is_one_word);
-  int expose(std::span<const std::span<std::byte>> ranges);
-  std::uint64_t load_word(const void* word, std::size_t bytes) const;
+  void expose(std::span<const std::span<std::byte>> ranges);
 
   Team world_;
   std::shared_ptr<Session> session_;

@@ -155,7 +155,8 @@ TransferId Job::start_put_bytes(void* destination, const void* source, std::size
   const std::optional<Extent> local = locate_local(*session_, source, bytes, "source");
   Session::Call call(*session_);
   if (move_if_overlapping(*session_, call, target, destination, source, bytes)) return {};
-  if (local && bytes > WorkRequest::kInlineBytes) {
+  // Errands are always staged, which bounds what waits at a target that is paused.
+  if (local && bytes > WorkRequest::kInlineBytes && !is_errand(offset)) {
     return TransferId{post_in_place(call, Opcode::write, target, offset, *local)};
   }
   stage(call, target, offset, source, bytes);
@@ -182,7 +183,8 @@ TransferId Job::start_get_bytes(void* destination, const void* source, std::size
   if (move_if_overlapping(*session_, call, target, destination, source, bytes)) return {};
   std::span rest(static_cast<std::byte*>(destination), bytes);
   if (bytes == 0 || load(call, target, offset, rest)) return {};
-  if (local) return TransferId{post_in_place(call, Opcode::read, target, offset, *local)};
+  if (local && !is_errand(offset))
+    return TransferId{post_in_place(call, Opcode::read, target, offset, *local)};
   OneSided::Remote remote = call.one_sided().begin(target, offset);
   call.await([&] { return call.one_sided().get(remote, rest); });
   return TransferId{remote.serial};

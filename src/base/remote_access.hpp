@@ -27,4 +27,18 @@ struct Operands {
   std::uint16_t unused = 0;
 };
 
+/// Offsets from here on name ordinary memory that a rank has exposed.
+inline constexpr std::uint64_t kFirstExposedOffset = std::uint64_t{1} << 62;
+constexpr bool is_errand(std::uint64_t offset) { return offset >= kFirstExposedOffset; }
+
+/// An access to exposed memory. Its target carries it out, some time after it has arrived.
+struct Errand {
+  static constexpr std::uint64_t kMostBytes = 8192;
+
+  Opcode opcode = Opcode::write;
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+  Operands operands = {};
+};
+
 }  // namespace landfall

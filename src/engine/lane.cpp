@@ -81,6 +81,7 @@ bool Lane::finish() {
   report();
   const bool has_votes = teller_.advance(now_);
   const bool has_requests = origin_.post_requests();
+  const bool has_answers = landing_.collect_answers();
   bool is_busy = udp_.finish();
   if (fabric_ != nullptr) is_busy |= fabric_->finish(now_);
   // A wait that has been shown is withdrawn as soon as it ends.
@@ -90,13 +91,8 @@ bool Lane::finish() {
     udp_.show_delays();
   }
   const bool has_copied = shm_.progress(is_busy ? kCopyBytesPerBusyPass : kCopyBytesPerPass);
-  if (landing_.has_failed()) {
-    egress().clear();  // It would confirm the access that has failed.
-    halt();
-    return false;
-  }
   report();
-  return has_orders_ || has_votes || has_requests || is_busy || has_copied;
+  return has_orders_ || has_votes || has_requests || has_answers || is_busy || has_copied;
 }
 
 Time Lane::deadline() const {

@@ -55,7 +55,7 @@ OneSided::OneSided(const Node& node, int local, const NodeMemory& memory,
 }
 
 bool OneSided::load(int target, std::uint64_t offset, std::span<std::byte> destination) const {
-  if (ExposedMemory::names(offset)) return false;
+  if (is_errand(offset)) return false;
   const Place place = node_.job.places[target];
   if (place.node != node_.index || targets_[target].open != 0) return false;
   const Bytes source = memory_.view(place.local, {offset, destination.size()});

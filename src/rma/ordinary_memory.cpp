@@ -30,18 +30,6 @@ bool is_real(const ProcessMemory::Stretch& stretch) { return stretch.address < k
 
 }  // namespace
 
-bool read_ordinary(const Node& node, int local, std::uint64_t address, std::span<std::byte> into) {
-  const auto fault = node.ranks[local].ordinary_memory->read(address, into);
-  if (fault) blame_memory(node, local, kEngineCannotRead, *fault);
-  return !fault;
-}
-
-bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes bytes) {
-  const auto fault = write_counted(node.ranks[local], address, bytes);
-  if (fault) blame_memory(node, local, kEngineCannotWrite, *fault);
-  return !fault;
-}
-
 std::optional<Fault> LentMemory::copy(int local, Use use, ProcessMemory::Stretches stretches) {
   const LocalRank& rank = node_.ranks[local];
   if (reader_ != nullptr) {

@@ -6,12 +6,6 @@
 
 namespace landfall {
 
-// For a lane's one-sided accesses. They return false if a part was not copied. The job then ends
-// with that rank's error, and the lane must confirm nothing more.
-[[nodiscard]] bool read_ordinary(const Node& node, int local, std::uint64_t address,
-                                 std::span<std::byte> into);
-[[nodiscard]] bool write_ordinary(const Node& node, int local, std::uint64_t address, Bytes bytes);
-
 /// A lane's or a rank's way to the blocks that local ranks have lent.
 class LentMemory {
  public:

@@ -6,9 +6,9 @@
 
 namespace landfall {
 
-CopyThread::~CopyThread() {
+void CopyThread::stop() {
   stopping_ = true;
-  request_.owner_bell.ring();
+  bell_.ring();
   if (thread_.joinable()) thread_.join();
 }
 
@@ -21,14 +21,13 @@ bool CopyThread::start() try {
 }
 
 void CopyThread::run() {
-  Bell& bell = request_.owner_bell;
   Spinner spinner;
-  for (std::uint32_t rings = bell.rings(); !stopping_; rings = bell.rings()) {
+  for (std::uint32_t rings = bell_.rings(); !stopping_; rings = bell_.rings()) {
     const Time now = clock_now();
-    if (loans_.serve(request_, halt_)) {
-      spinner.on_work(now, bell.rung_at());
+    if (serve_()) {
+      spinner.on_work(now, bell_.rung_at());
     } else if (!spinner.spin(now)) {
-      bell.wait(rings, std::chrono::hours(1));
+      bell_.wait(rings, std::chrono::hours(1));
     }
   }
 }

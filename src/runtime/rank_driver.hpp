@@ -58,6 +58,7 @@ class RankDriver {
   }
   /// Call at the end of each call. Has the progress thread woken for what is left to do.
   void hand_over();
+  const Node& node() const { return node_; }
   /// Has the engine end the job.
   void raise_alarm(std::string_view reason);
 

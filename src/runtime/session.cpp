@@ -79,6 +79,13 @@ Session::Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings
   }
 }
 
+void Session::expose(std::span<const Extent> addresses) {
+  queues_.exposed.expose(addresses);
+  memory().set_exposed(queues_.exposed);
+  if (!errand_thread_.start())
+    throw Error(Code::startup, "cannot start the thread that serves static variables");
+}
+
 void Session::show_checkpoint(std::uint64_t step) const {
   LastCheckpoint& shown = attachment_.segment->status().checkpoint;
   shown.step.store(step);
@@ -98,6 +105,7 @@ bool Session::is_over() {
   if (is_forked()) return true;  // It has none of the threads, and may have copied a held lock.
   driver_.await_pass();
   memory().end_loans();
+  errands_.await_access();
   return true;
 }
 
@@ -116,6 +124,7 @@ void Session::set_waiting_hook(std::function<void()> hook) {
 
 void Session::await_engine_exit() {
   progress_thread_.stop();  // Now, since a session may last until the process is gone.
+  errand_thread_.stop();
   wait_readable(attachment_.engine, clock_now() + job().silence);
 }
 

@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "base/scope_exit.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "rma/errand_runner.hpp"
 #include "runtime/activity_log.hpp"
 #include "runtime/checkpoint_hooks.hpp"
 #include "runtime/progress_thread.hpp"
@@ -159,6 +160,8 @@ class Session {
   std::vector<const Counts*> node_counts() const;
   RankQueues& queues() const { return queues_; }
   const Timeline& timeline() const { return timeline_; }
+  /// Opens ordinary memory to one-sided calls.
+  void expose(std::span<const Extent> addresses);
   /// For `landfall status`.
   void show_checkpoint(std::uint64_t step) const;
 
@@ -204,6 +207,8 @@ class Session {
   ActivityLog activity_{queues_.activity};
 
   RankDriver driver_;
+  ErrandRunner errands_{driver_.node(), job().places[rank_].local};
+  CopyThread errand_thread_{queues_.errands.owner_bell, [this] { return errands_.run(); }};
   StepReport last_step_;
   std::function<void()> waiting_hook_;
   Duration time_in_hooks_{};

@@ -57,6 +57,13 @@ struct Node {
     return status.halt.load() != 0;
   }
 
+  /// Call after a write to that rank's symmetric memory.
+  void wake_watchers(int local) const {
+    RankQueues& queues = *ranks[local].queues;
+    // A read-modify-write, so that a thread that is just starting to watch sees the new bytes.
+    if (queues.watchers.fetch_add(0) != 0) waker.wake_rank(queues.caller_bell);
+  }
+
   /// Tells the lanes and ranks to stop for good. Each lane says on the status when it has.
   void halt_lanes() const {
     status.halt.store(1);

@@ -7,6 +7,7 @@
 #include "shm/completion_queue.hpp"
 #include "shm/copy_request.hpp"
 #include "shm/counts.hpp"
+#include "shm/errands.hpp"
 #include "shm/exposed_memory.hpp"
 #include "shm/gate.hpp"
 #include "shm/job_map.hpp"
@@ -19,6 +20,7 @@ inline constexpr std::size_t kSlotBuckets = 4096;
 inline constexpr std::size_t kWorkRequests = 1024;
 inline constexpr std::size_t kStagingBuffers = 384;
 inline constexpr std::size_t kStagingBytes = 8192;
+static_assert(kStagingBytes <= Errand::kMostBytes);
 
 /// A one-sided operation, or a piece of a staged one. It belongs to the lane until that reports it
 /// complete.
@@ -91,6 +93,7 @@ struct RankQueues {
   VoteLog tellers_log;  ///< Of the ballots that it has handed to the Teller, which writes it.
   RowMaps row_maps;
   CopyRequest copy_request;
+  Errands errands;
   RankActivity activity;
 
   /// For a request that is not in place.

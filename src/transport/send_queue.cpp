@@ -53,7 +53,9 @@ OpenAccess* SendQueue::first_of(StreamId id) {
   if (from.size == 0) return nullptr;
   OpenAccess& access = table_[{id.sender, from.first}];
   const bool waits = access.order == Order::fence && access.started == 0 && from.open_reads != 0;
-  return waits ? nullptr : &access;
+  const bool would_overtake =
+      access.order != Order::any && from.open_errands != 0 && !is_errand(access.offset);
+  return waits || would_overtake ? nullptr : &access;
 }
 
 OpenAccess* SendQueue::front() {
@@ -80,7 +82,11 @@ void SendQueue::advance(std::uint64_t bytes) {
   const StreamId id = current_.value();
   Stream& from = stream(id);
   OpenAccess& access = table_[{id.sender, from.first}];
-  if (access.opcode == Opcode::read && access.started == 0) ++from.open_reads;
+  if (access.started == 0 && is_errand(access.offset)) {
+    ++from.open_errands;
+  } else if (access.started == 0 && access.opcode == Opcode::read) {
+    ++from.open_reads;
+  }
   access.started += bytes;
   turn_bytes_ += std::max(bytes, kLeastCharge);
   if (access.unstarted() != 0) return;
@@ -89,9 +95,11 @@ void SendQueue::advance(std::uint64_t bytes) {
   --queued_;
 }
 
-void SendQueue::on_read(const Access& access) {
+void SendQueue::on_answered(const Access& access) {
   const StreamId id{access.id.sender, access.target};
-  if (--stream(id).open_reads == 0) wake(id);
+  if (!is_errand(access.offset) && access.opcode != Opcode::read) return;
+  Stream& from = stream(id);
+  if (--(is_errand(access.offset) ? from.open_errands : from.open_reads) == 0) wake(id);
 }
 
 }  // namespace landfall

@@ -35,6 +35,7 @@ class AccessTable {
 ///
 /// Streams take turns as the flows of FQ-CoDel (RFC 8290) do: one that was idle goes first, once.
 /// A read takes effect when its bytes have come, so a fence waits here for the reads before it.
+/// Errands keep their order among themselves, so only an access to the heap waits for those.
 class SendQueue {
  public:
   explicit SendQueue(AccessTable& table) : table_(table) {}
@@ -45,8 +46,8 @@ class SendQueue {
   OpenAccess* front();
   /// `bytes` more of front() have started.
   void advance(std::uint64_t bytes);
-  /// A read has completed.
-  void on_read(const Access& access);
+  /// An access has completed by an answer.
+  void on_answered(const Access& access);
 
  private:
   struct StreamId {
@@ -59,6 +60,7 @@ class SendQueue {
     std::uint16_t first = 0;
     std::uint16_t last = 0;
     std::uint16_t open_reads = 0;
+    std::uint16_t open_errands = 0;
     bool has_turn = false;  ///< It is in `fresh_` or `busy_`, or is `current_`.
   };
 

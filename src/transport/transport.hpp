@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/bytes.hpp"
 #include "base/queue.hpp"
 #include "base/remote_access.hpp"
@@ -39,11 +41,14 @@ class LocalHeaps {
   /// The answer does not change with time.
   virtual bool contains(int target, std::uint64_t offset, std::uint64_t bytes) const = 0;
   virtual void write(int target, std::uint64_t offset, Bytes bytes, bool is_bulk) = 0;
-  virtual void read(int target, std::uint64_t offset, std::span<std::byte> into) = 0;
-  /// The bytes where they lie, or nothing if only read() reaches them.
   virtual Bytes view(int target, std::uint64_t offset, std::uint64_t bytes) const = 0;
   /// Returns the old value.
   virtual std::uint64_t atomic(int target, std::uint64_t offset, const Operands& operands) = 0;
+
+  /// Gets bytes that begin with what was read, or with 8 for an atomic's old value.
+  using Answer = std::function<void(Bytes)>;
+  /// In place of those three, where is_errand(). A target's errands take effect in this order.
+  virtual void ask(int target, const Errand& errand, Bytes written, Answer answer) = 0;
 };
 
 /// Carries accesses to heaps, each exactly once.

@@ -68,7 +68,12 @@ foreach(name near_put_into far_put_into near_get_from far_get_from)
 endforeach()
 shmem_case(puts_to_a_pe_that_dies failure "PE 5: .*rank 1 on node 0 died")
 shmem_case(put_to_a_relocated_constant 1 "shmem_putmem: dest .* is not symmetric")
-shmem_case(statics_of_an_undumpable_pe 1 "PE 0: shmem_long_p: .* PE 1 could not open .*dumpable")
+foreach(name statics_of_an_undumpable_pe own_atomics_on_a_static_count_too calls_pass_a_protected_page)
+  shmem_case(${name} 0 "^")
+endforeach()
+# LeakSanitizer cannot trace such a PE.
+set_tests_properties(shmem.statics_of_an_undumpable_pe PROPERTIES LABELS no-sanitizer)
+shmem_case(a_paused_pe_holds_up_no_other_target 0 "^" --silence 1min)
 
 # LeakSanitizer needs ptrace and reads every static, and AddressSanitizer does not lock its state for a fork.
 foreach(name init_beside_a_thread_that_forks statics_need_no_right_to_trace

@@ -1,4 +1,4 @@
-/* Static variables, which the engine reaches where the loader has put them. */
+/* Static variables, which stay where the loader has put them. */
 #include <dirent.h>
 #include <dlfcn.h>
 #include <pthread.h>
@@ -83,6 +83,54 @@ CASE(atomics_on_statics_exclude_each_other) {
 }
 
 /* Without a lock of the program's, a fetch must not write back what it has read. */
+CASE(own_atomics_on_a_static_count_too) {
+  enum { kRounds = 3000 };
+  static long done;
+  long mine = 0;
+  for (; me == 0 && __atomic_load_n(&done, __ATOMIC_ACQUIRE) != pes - 1; mine++)
+    __atomic_fetch_add(&word, 1, __ATOMIC_SEQ_CST);
+  for (int i = 0; me != 0 && i < kRounds; i++) shmem_atomic_inc(&word, 0);
+  shmem_fence();
+  if (me != 0) shmem_atomic_inc(&done, 0);
+  EXPECT(me != 0 || word == mine + (long)kRounds * (pes - 1));
+}
+
+CASE(calls_pass_a_protected_page) {
+  long* words = (long*)parts[1];
+  EXPECT(mprotect(words, kPart, PROT_READ) == 0);
+  shmem_barrier_all();
+  shmem_p(words, 5, right);
+  EXPECT(shmem_atomic_fetch_add(words + 1, 6, right) == 0);
+  shmem_barrier_all();
+  EXPECT(words[0] == 5 && words[1] == 6);
+}
+
+static int is_stopped(long process) {
+  char text[64];
+  char state = 0;
+  snprintf(text, sizeof text, "/proc/%ld/stat", process);
+  FILE* file = fopen(text, "r");
+  EXPECT(file != NULL && fscanf(file, "%*s %*s %c", &state) == 1 && fclose(file) == 0);
+  return state == 'T';
+}
+
+/* PEs 1 and 2 share a node. */
+CASE(a_paused_pe_holds_up_no_other_target) {
+  static long process;
+  process = getpid();
+  shmem_barrier_all();
+  for (int sender = 0; sender < pes; sender += pes - 1, shmem_barrier_all()) {
+    if (me != sender) continue;
+    const long paused = shmem_g(&process, 1);
+    EXPECT(kill((pid_t)paused, SIGSTOP) == 0);
+    while (!is_stopped(paused)) usleep(100);
+    for (int i = 0; i < 100; i++) shmem_atomic_inc(&word, 1);
+    shmem_atomic_fetch_inc(&word, 2);
+    EXPECT(kill((pid_t)paused, SIGCONT) == 0);
+  }
+  EXPECT(me != 1 || word == 200);
+}
+
 CASE(a_fetch_undoes_no_store) {
   static long done;
   for (long count = 1; me == 0 && !shmem_test(&done, SHMEM_CMP_EQ, pes - 1); count++) {
@@ -94,8 +142,8 @@ CASE(a_fetch_undoes_no_store) {
   shmem_atomic_inc(&done, 0);
 }
 
-/* Linux copies a page's worth at a time, counted from the first byte. So PE 1, whose puts begin in
- * the middle of a word, writes one word in two steps. PE 2 gets it on another lane. */
+/* PE 1's puts begin in the middle of a word, so a copy of a page's worth at a time would write a
+ * later word in two steps. PE 2 gets it on another lane. */
 static void read_a_word_between_two_steps(void) {
   enum { kWords = 600, kSplit = 4096 / sizeof(long), kRounds = 3000 };
   static long words[kWords], done;
@@ -112,6 +160,10 @@ static void read_a_word_between_two_steps(void) {
     shmem_quiet();
     for (int i = 0; i < 64; i++) EXPECT(got[i] == 0 || got[i] == -1);
     EXPECT(!shmem_test(&words[kSplit], SHMEM_CMP_GT, 0));
+    for (int i = 0; me == 0 && i < 1000; i++) {
+      const long seen = __atomic_load_n(&words[kSplit], __ATOMIC_RELAXED);
+      EXPECT(seen == 0 || seen == -1);
+    }
     EXPECT(!shmem_test(&words[kSplit], SHMEM_CMP_LT, -1));
   }
   shmem_barrier_all();
@@ -219,7 +271,7 @@ RAW_CASE(statics_of_an_undumpable_pe) {
   long* block = shmem_malloc(sizeof(long));
   word = 1;
   shmem_sum_reduce(SHMEM_TEAM_WORLD, &word, &word, 1);
-  EXPECT(word == pes && !shmem_addr_accessible(&word, 1) && shmem_addr_accessible(&word, 2));
+  EXPECT(word == pes && shmem_addr_accessible(&word, 1) && shmem_addr_accessible(&word, 2));
   shmem_barrier_all();
   shmem_p(block, me, right);
   if (me == 1) shmem_p(&word, -1, 2);
@@ -227,6 +279,8 @@ RAW_CASE(statics_of_an_undumpable_pe) {
   EXPECT(*block == left && word == (me == 2 ? -1 : pes));
   shmem_barrier_all();
   if (me == 0) shmem_p(&word, 1, 1);
+  shmem_barrier_all();
+  EXPECT(me != 1 || word == 1);
   shmem_finalize();
 }
 

@@ -49,7 +49,13 @@ void Rank::ring() {
   if (std::exchange(listens_, false)) stage_.run_by(caller_, stage_.now() + stage_.draw_lag());
 }
 
+void Rank::run_errands() {
+  if (errands_.run()) engine_.on_landing();
+}
+
 void Rank::ring(const Bell& bell) {
+  if (&bell == &queues_.errands.owner_bell)
+    return stage_.run_by(errand_thread_, stage_.now() + stage_.draw_lag());
   if (&bell != &queues_.copy_request.owner_bell) return ring();
   node_memory_.loans().serve(queues_.copy_request, engine_.status().halt);
 }

@@ -6,6 +6,7 @@
 #include "failure/watchdog.hpp"
 #include "failure_judge.hpp"
 #include "memory.hpp"
+#include "rma/errand_runner.hpp"
 #include "runtime/progress.hpp"
 #include "step_judge.hpp"
 
@@ -62,6 +63,7 @@ class Rank {
   };
 
   void run_library();
+  void run_errands();
   void end_engine();
   bool is_over() const;
 
@@ -128,6 +130,8 @@ class Rank {
   std::map<int, Request> requests_;  ///< By call.
 
   Thread library_{*this, &Rank::run_library};
+  ErrandRunner errands_{engine_.node(), job_.places[rank_].local};
+  Thread errand_thread_{*this, &Rank::run_errands};
   Time next_beat_;
   Watchdog watchdog_;
 

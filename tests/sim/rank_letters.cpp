@@ -27,8 +27,9 @@ std::uint64_t result_of(const Operands& request, std::uint64_t word) {
 
 }  // namespace
 
-/// Each heap is exposed too. A quarter of the places are named that way, and reached by address.
+/// Each heap is exposed too. A quarter of the places are named that way, except in place.
 std::uint64_t Rank::route(int letter, std::uint64_t offset) const {
+  if (!stage_.scenario.lends_pages) return offset;
   if (hash_of(letter, offset, stage_.scenario.script_seed, 3) % 4 != 0) return offset;
   const Bytes heap = heaps_.whole(script_.letters[letter].target);
   return ExposedMemory::kFirstOffset + extent_of(heap).offset % 4096 + offset;
@@ -99,7 +100,8 @@ bool Rank::put(int letter, std::uint64_t count) {
   const bool is_in_place = hash_of(letter, count, stage_.scenario.script_seed, 1) % 2 == 0;
   if (is_in_place && open_puts_.contains(letter)) return false;
   const std::span source = (is_in_place ? local_area(letter, 0) : buffer_).first(extent.bytes);
-  const std::uint64_t start = route(letter, written.body() + extent.offset);
+  const std::uint64_t place = written.body() + extent.offset;
+  const std::uint64_t start = is_in_place ? place : route(letter, place);
   if (!attempt_.remote) {
     attempt_.remote = one_sided_.begin(written.target, start);
     std::ranges::copy(script_.stroke_contents(letter, count - 1), source.begin());
@@ -148,7 +150,8 @@ bool Rank::get(int letter, std::uint64_t count) {
 bool Rank::start_get(int letter, std::uint64_t count) {
   const Letter& read = script_.letters[letter];
   const std::span area = local_area(letter, 1);
-  const std::uint64_t start = route(letter, read.body());
+  const bool is_staged = hash_of(letter, count, stage_.scenario.script_seed, 2) % 2 == 0;
+  const std::uint64_t start = is_staged ? route(letter, read.body()) : read.body();
   if (!attempt_.remote) {
     if (open_gets_.contains(letter)) return false;
     if (one_sided_.load(read.target, read.body(), area)) {
@@ -156,7 +159,6 @@ bool Rank::start_get(int letter, std::uint64_t count) {
       return true;
     }
     attempt_.remote = one_sided_.begin(read.target, start);
-    const bool is_staged = hash_of(letter, count, stage_.scenario.script_seed, 2) % 2 == 0;
     open_gets_[letter] = {attempt_.remote->serial, count,
                           std::vector<std::byte>(is_staged ? area.size() : 0)};
   }

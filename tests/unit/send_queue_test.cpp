@@ -64,9 +64,9 @@ TEST_F(Streams, OnlyAFenceWaitsForReadsAndOnlyInItsOwnStream) {
   push({0, 2}, 0, 8, Opcode::write, Order::fence);
   push({0, 3}, 1, 8, Opcode::write, Order::fence);
   for (const int index : {0, 1, 3, -1}) EXPECT_EQ(start(), index);
-  queue_.on_read(table_[{0, 1}]);
+  queue_.on_answered(table_[{0, 1}]);
   EXPECT_EQ(start(), -1);
-  queue_.on_read(table_[{0, 0}]);
+  queue_.on_answered(table_[{0, 0}]);
   EXPECT_EQ(start(), 2);
 }
 

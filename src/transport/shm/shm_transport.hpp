@@ -16,7 +16,9 @@ class ShmTransport final : public HeapTransport {
   bool progress(std::uint64_t most);
 
  private:
-  void carry_out(const OpenAccess& access, std::span<std::byte> part);
+  void carry_out(OpenAccess& access, std::uint64_t offset, std::span<std::byte> part);
+  void ask(const Access& access, std::uint64_t offset, std::span<std::byte> part);
+  void finish(OpenAccess& access, std::uint64_t bytes);
 
   LocalHeaps& heaps_;
   AccessTable table_;

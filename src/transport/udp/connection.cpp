@@ -3,6 +3,14 @@
 #include "base/copy.hpp"
 
 namespace landfall {
+namespace {
+
+/// How much of `access` a reply stands for.
+std::uint64_t bytes_answered(const Access& access, Bytes reply) {
+  return access.opcode == Opcode::write ? take<std::uint64_t>(reply).value_or(0) : reply.size();
+}
+
+}  // namespace
 
 Connection::Connection(int peer, SocketState& socket)
     : socket_(socket),
@@ -160,9 +168,11 @@ void Connection::on_delivered(const Piece& piece) {
 bool Connection::awaits(const Datagram& reply) {
   const Address& address = reply.header.address;
   const OpenAccess* access = socket_.accesses.find(std::bit_cast<AccessId>(address.source));
-  const std::size_t bytes = reply.payload.size();
-  return access != nullptr && access->node == peer() && bytes != 0 &&
-         (access->opcode == Opcode::read || access->operands.fetches != 0) &&
+  if (access == nullptr) return false;
+  const std::uint64_t bytes = bytes_answered(*access, reply.payload);
+  const bool is_asked = access->opcode == Opcode::read || access->operands.fetches != 0 ||
+                        (is_errand(access->offset) && reply.payload.size() == sizeof bytes);
+  return access->node == peer() && bytes != 0 && is_asked &&
          fits(access->finished, bytes, access->started) &&
          fits(address.offset, bytes, access->started) && (reply.header.flags & kOrdered) == 0;
 }
@@ -171,12 +181,13 @@ void Connection::receive_reply(const Datagram& reply) {
   const Address& address = reply.header.address;
   OpenAccess* access = &socket_.accesses[std::bit_cast<AccessId>(address.source)];
   const std::size_t bytes = reply.payload.size();
-  word_safe_copy(&access->local[address.offset], reply.payload);
+  if (access->opcode != Opcode::write)
+    word_safe_copy(&access->local[address.offset], reply.payload);
   awaited_ -= bytes;
   socket_.credit.on_reply(account_, bytes);
   windows_.on_delivery(bytes);
-  if (socket_.accesses.finish(*access, bytes) && access->opcode == Opcode::read)
-    accesses_.on_read(*access);
+  if (socket_.accesses.finish(*access, bytes_answered(*access, reply.payload)))
+    accesses_.on_answered(*access);
 }
 
 void Connection::on_traded(BlockQueue& queue, std::uint64_t cost) {

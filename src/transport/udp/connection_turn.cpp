@@ -33,6 +33,7 @@ std::pair<Piece, std::uint64_t> cut_piece(const OpenAccess& access, std::size_t 
     piece.reply_bytes = access.operands.fetches != 0 ? sizeof(std::uint64_t) : 0;
     piece.owned = copy_of(bytes_of(access.operands));
   }
+  if (is_errand(access.offset) && piece.reply_bytes == 0) piece.reply_bytes = sizeof(std::uint64_t);
   return {std::move(piece), bytes};
 }
 
@@ -73,7 +74,10 @@ void Connection::send_free(Piece piece) {
   attend();
 }
 
-void Connection::send_reply(Piece piece) { replies_.push(std::move(piece)); }
+void Connection::send_reply(Piece piece) {
+  replies_.push(std::move(piece));
+  if (!std::exchange(in_rotation_, true)) socket_.rotation.push(this);
+}
 
 void Connection::serve(BlockQueue& queue) {
   if (std::exchange(queue.in_rotation, true)) return;
