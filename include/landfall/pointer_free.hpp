@@ -1,4 +1,4 @@
-// Finds the pointers that a type holds, as far as C++20 can show them. A copy of their bytes means
+// Finds the pointers that a type holds, or may hold unseen. A copy of their bytes means
 // nothing in another process, or after a restart.
 #pragma once
 
@@ -14,6 +14,12 @@
 #include <variant>
 
 namespace landfall {
+
+/// Set this for a type of yours that holds no pointer, if the compiler cannot show that:
+///   template <> inline constexpr bool landfall::kIsPlainData<Cell> = true;
+template <class T>
+inline constexpr bool kIsPlainData = false;
+
 namespace detail {
 
 template <class T>
@@ -22,24 +28,55 @@ constexpr bool find_pointer();
 template <class T>
 inline constexpr bool kHoldsPointer = find_pointer<std::remove_cv_t<T>>();
 
-/// The standard's wrappers hide their members.
+/// The standard's wrappers hide their members. Empty for any other type.
 template <class T>
-inline constexpr bool kWrapsPointer = false;
+inline constexpr std::optional<bool> kWrapsPointer = std::nullopt;
 template <class T>
-inline constexpr bool kWrapsPointer<std::reference_wrapper<T>> = true;
-template <class T>
-inline constexpr bool kWrapsPointer<std::initializer_list<T>> = true;
-template <class T>
-inline constexpr bool kWrapsPointer<std::optional<T>> = kHoldsPointer<T>;
+inline constexpr std::optional<bool> kWrapsPointer<std::optional<T>> = kHoldsPointer<T>;
 template <class... T>
-inline constexpr bool kWrapsPointer<std::pair<T...>> = (kHoldsPointer<T> || ...);
+inline constexpr std::optional<bool> kWrapsPointer<std::pair<T...>> = (kHoldsPointer<T> || ...);
 template <class... T>
-inline constexpr bool kWrapsPointer<std::tuple<T...>> = (kHoldsPointer<T> || ...);
+inline constexpr std::optional<bool> kWrapsPointer<std::tuple<T...>> = (kHoldsPointer<T> || ...);
 template <class... T>
-inline constexpr bool kWrapsPointer<std::variant<T...>> = (kHoldsPointer<T> || ...);
+inline constexpr std::optional<bool> kWrapsPointer<std::variant<T...>> = (kHoldsPointer<T> || ...);
+
+// A bit cast is no constant expression if the type holds a pointer, a reference or a union, even as
+// a private member. These let each compiler judge as many types as it can.
+// NOLINTBEGIN(modernize-avoid-c-arrays)
+#ifdef __clang__
+#pragma clang diagnostic push
+#pragma clang diagnostic ignored "-Wzero-length-array"
+template <class T>
+struct NoneOf {
+  T none[0];
+};
+#pragma clang diagnostic pop
+template <class T>
+concept ShownPlain = requires {
+  typename std::bool_constant<(static_cast<void>(__builtin_bit_cast(NoneOf<T>, NoneOf<char>{})),
+                               true)>;
+};
+#else
+template <class T>
+struct BytesOf {
+  unsigned char bytes[sizeof(T)];
+};
+template <class T>
+union AsLiteral {
+  char nothing;
+  T value;
+};
+/// The compiler takes 15 times the type's size in memory.
+template <class T>
+concept ShownPlain = sizeof(T) <= (8 << 20) && requires {
+  typename std::bool_constant<(
+      static_cast<void>(AsLiteral<T>{.value = __builtin_bit_cast(T, BytesOf<T>{})}), true)>;
+};
+#endif
+// NOLINTEND(modernize-avoid-c-arrays)
 
 // An aggregate has a member with a pointer if AnyMember can initialize that member, and
-// PlainMember cannot. A member that neither can initialize is taken for plain. The two must differ
+// PlainMember cannot. The two must differ
 // in nothing else, or a class with a template constructor would take only one of them.
 
 template <bool kIsPlain>
@@ -59,18 +96,8 @@ struct Member {
 using AnyMember = Member<false>;
 using PlainMember = Member<true>;
 
-/// Only a reference takes `Lvalue<false>` and not `Lvalue<true>`.
-template <bool kIsConst>
-struct Lvalue {
-  template <class T>
-  requires(!kIsConst) operator T&() const {  // NOLINT(google-explicit-constructor)
-    __builtin_unreachable();
-  }
-  template <class T>
-  requires kIsConst operator const T&() const {  // NOLINT(google-explicit-constructor)
-    __builtin_unreachable();
-  }
-};
+/// A member that takes this takes any probe, and so shows nothing.
+struct NoMember {};
 
 template <class T, class... Members>
 concept BuiltFrom = requires {
@@ -85,23 +112,23 @@ concept BuiltFromAll = BuiltFrom<T, Probe, std::conditional_t<true, Probe, More>
 #pragma GCC diagnostic ignored "-Wmissing-braces"
 #pragma GCC diagnostic ignored "-Wmissing-field-initializers"
 
-/// Tries ever longer lists, in which each element of an array counts as a member.
+/// Tries ever longer lists, in which each element of an array counts as a member. Empty if they do
+/// not show every member.
 template <class T, class... Plain>
-constexpr bool list_meets_pointer() {
+constexpr std::optional<bool> list_meets_pointer() {
   // Where a member has no default, nothing shows that longer lists will fail too. Each costs the
   // compiler more than the last.
   constexpr std::size_t kLongestList = BuiltFrom<T> ? 200 : 32;
-  if constexpr (!BuiltFrom<T, PlainMember, Plain...>) {
-    if (BuiltFromAll<T, AnyMember, Plain...>) return true;
-    if (BuiltFromAll<T, Lvalue<false>, Plain...> && !BuiltFromAll<T, Lvalue<true>, Plain...>) {
-      return true;
-    }
-  }
-  constexpr bool kHasEnded = BuiltFrom<T, Plain...> && !BuiltFrom<T, PlainMember, Plain...>;
-  if constexpr (!kHasEnded && sizeof...(Plain) + 1 < kLongestList) {
+  constexpr bool kGoesOn = BuiltFrom<T, PlainMember, Plain...>;
+  if constexpr (!kGoesOn && BuiltFromAll<T, AnyMember, Plain...>) {
+    return true;
+  } else if constexpr (BuiltFrom<T, Plain..., NoMember> || sizeof...(Plain) == kLongestList) {
+    return std::nullopt;
+  } else if constexpr (!kGoesOn && BuiltFrom<T, Plain...>) {
+    return false;
+  } else {
     return list_meets_pointer<T, PlainMember, Plain...>();
   }
-  return false;
 }
 
 // `{}` skips an array of any length, but no pack can expand to it.
@@ -116,10 +143,17 @@ constexpr bool list_meets_pointer() {
   LANDFALL_AFTER_8(__VA_ARGS__) || LANDFALL_AFTER_8(__VA_ARGS__{}, {}, {}, {}, {}, {}, {}, {}, )
 #define LANDFALL_16 {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {},
 
+#define LANDFALL_FIRST_64 LANDFALL_AFTER_16() || LANDFALL_AFTER_16(LANDFALL_16) || \
+    LANDFALL_AFTER_16(LANDFALL_16 LANDFALL_16) || \
+    LANDFALL_AFTER_16(LANDFALL_16 LANDFALL_16 LANDFALL_16)
+
 template <class T>
-concept PointerAmongFirst64 = LANDFALL_AFTER_16() || LANDFALL_AFTER_16(LANDFALL_16) ||
-    LANDFALL_AFTER_16(LANDFALL_16 LANDFALL_16) ||
-    LANDFALL_AFTER_16(LANDFALL_16 LANDFALL_16 LANDFALL_16);
+concept PointerAmongFirst64 = LANDFALL_FIRST_64;
+
+#undef LANDFALL_AFTER_1
+#define LANDFALL_AFTER_1(...) requires { T{__VA_ARGS__ NoMember{}}; }
+template <class T>
+concept HiddenAmongFirst64 = LANDFALL_FIRST_64;
 
 /// Otherwise it has further members, or one that `{}` cannot skip.
 template <class T>
@@ -133,36 +167,51 @@ concept EndsWithinFirst64 =
 #undef LANDFALL_AFTER_8
 #undef LANDFALL_AFTER_16
 #undef LANDFALL_16
+#undef LANDFALL_FIRST_64
 #pragma GCC diagnostic pop
 
-/// As a span or string_view does. An iota_view makes its elements itself.
+/// Empty if some member does not show.
 template <class T>
-concept ViewOfMemory = std::ranges::enable_borrowed_range<T> && !std::is_empty_v<T> &&
-                       std::is_lvalue_reference_v<std::ranges::range_reference_t<T>>;
+constexpr std::optional<bool> members_hold_pointer() {
+  if constexpr (!std::is_aggregate_v<T> || std::is_union_v<T>) {
+    return std::nullopt;
+  } else if constexpr (PointerAmongFirst64<T>) {
+    return true;
+  } else if constexpr (!EndsWithinFirst64<T>) {
+    return list_meets_pointer<T>();
+  } else {
+    return HiddenAmongFirst64<T> ? std::nullopt : std::optional(false);
+  }
+}
 
 template <class T>
 constexpr bool find_pointer() {
   if constexpr (std::is_array_v<T>) {
     return kHoldsPointer<std::remove_extent_t<T>>;
-  } else if constexpr (!std::is_class_v<T>) {
+  } else if constexpr (!std::is_class_v<T> && !std::is_union_v<T>) {
     return std::is_pointer_v<T> || std::is_member_function_pointer_v<T> || std::is_reference_v<T>;
-  } else if constexpr (kWrapsPointer<T> || ViewOfMemory<T> || std::contiguous_iterator<T>) {
-    return true;
-  } else if constexpr (std::is_aggregate_v<T>) {
-    if constexpr (PointerAmongFirst64<T>) {
-      return true;
-    } else if constexpr (!EndsWithinFirst64<T>) {
-      return list_meets_pointer<T>();
+  } else if constexpr (kIsPlainData<T> || sizeof(T) < sizeof(void*)) {
+    return false;
+  } else if constexpr (kWrapsPointer<T>.has_value()) {
+    return kWrapsPointer<T> == true;
+  } else {
+    constexpr std::optional<bool> kFound = members_hold_pointer<T>();
+    // No probe tells a const reference from a value.
+    constexpr bool kMayHoldReference =
+        !std::is_standard_layout_v<T> && !std::is_move_assignable_v<T>;
+    if constexpr (kFound == true || (kFound == false && !kMayHoldReference)) {
+      return kFound == true;
+    } else {
+      return !requires { requires std::is_trivially_copyable_v<T> && ShownPlain<T>; };
     }
   }
-  return false;
 }
 
 }  // namespace detail
 
-/// A type in which no pointer shows. The members of a union, or of a class with constructors or
-/// private members, cannot be seen.
+/// A type that is known to hold no pointer. For one of yours that is refused in error, as a union
+/// may be, set kIsPlainData.
 template <class T>
-concept PointerFree = !detail::kHoldsPointer<T>;  // It holds a pointer: only its address would go.
+concept PointerFree = !detail::kHoldsPointer<T>;  // It holds a pointer. If not, set kIsPlainData.
 
 }  // namespace landfall

@@ -34,8 +34,8 @@ struct Last {
 };
 template <class Member>
 struct AfterArray {
-  Particle field[1000][1000];
-  std::array<float, 100'000> row;
+  Particle field[100][10];
+  std::array<float, 1000> row;
   Member member;
 };
 template <class Member>
@@ -67,6 +67,18 @@ TEST(PointerFree, FindsAPointerWhereverAnAggregateHoldsIt) {
   expect_refused<double*, const char*, void* const, void (*)(), void (Empty::*)(),
                  std::span<double>, std::string_view, std::optional<int*>, std::variant<int, int*>,
                  std::vector<int>::iterator>(kWays);
+}
+
+template <class Member>
+struct Huge {
+  Particle field[1000][1000];
+  Member member;
+};
+
+TEST(PointerFree, LooksPastArraysOfAnySize) {
+  EXPECT_FALSE(PointerFree<Huge<int*>>);
+  EXPECT_FALSE(PointerFree<Huge<std::reference_wrapper<int>>>);
+  EXPECT_TRUE(PointerFree<Huge<std::complex<double>>>);
 }
 
 TEST(PointerFree, FindsMembersThatHaveNoDefault) {
@@ -157,15 +169,71 @@ struct CopyOnly {
 };
 enum class Colour { red };
 using Vector = float __attribute__((vector_size(16)));
+template <class Member>
+class Hidden {
+ public:
+  explicit constexpr Hidden(Member member) : member_(member) {}
+
+ private:
+  [[maybe_unused]] Member member_;
+};
+template <class Member>
+struct NoLiteral {
+  explicit NoLiteral(Member given) : member(given) {}
+  Member member;
+};
+template <class Member>
+union Either {
+  double number;
+  Member member;
+};
+template <class Member>
+struct Late {
+  double field[300];
+  Metres without_default;
+  Member member;
+};
+struct Callback {
+  Callback() = default;
+  template <class T>
+  Callback(const T& target) : target(&target) {}
+  const void* target;
+};
 // NOLINTEND(modernize-avoid-c-arrays,google-explicit-constructor)
 
+}  // namespace
+
+template <>
+inline constexpr bool kIsPlainData<Either<long>> = true;
+
+namespace {
+
+TEST(PointerFree, RefusesAPointerThatNoAggregateShows) {
+  expect_refused<Hidden<int*>, NoLiteral<int*>, Either<int*>, Late<int*>, First<const int&>>(kWays);
+  EXPECT_FALSE(PointerFree<Last<Callback>>);
+  expect_refused<Hidden<double>, Either<long>>(0);
+}
+
+TEST(PointerFree, AcceptsWhatTheCompilerShowsToBePlain) {
+  EXPECT_TRUE(PointerFree<Hidden<Particle>>);
+  EXPECT_TRUE(PointerFree<Derived<Greedy>>);
+#ifndef __clang__  // It judges only literal types.
+  EXPECT_TRUE(PointerFree<NoLiteral<double>>);
+  EXPECT_TRUE(PointerFree<Late<int>>);
+#endif
+}
+
 TEST(PointerFree, RefusesNoPlainData) {
-  expect_refused<bool, std::uintptr_t, long double, Colour, Empty, Particle, Bits, Name,
-                 std::optional<Name>, Greedy, Metres, MoveOnly, CopyOnly, Vector, int Particle::*,
+  expect_refused<bool, std::uintptr_t, long double, Colour, Empty, Particle, Name,
+                 std::optional<Name>, Metres, MoveOnly, CopyOnly, Vector, int Particle::*,
                  std::complex<float>, std::bitset<70>, std::chrono::seconds,
                  std::chrono::system_clock::time_point, std::optional<bool>,
                  std::variant<int, Name>, std::array<int, 0>>(0);
-  expect_refused<Dual, const Dual, DualWithoutDefault, Names>(0);
+  expect_refused<Dual, const Dual, Names>(0);
+  // Beside a union, as in an optional, these would need kIsPlainData.
+  EXPECT_EQ((kRefused<Bits, Last<Bits>, InArray<Bits>, Greedy, First<Greedy>, InArray<Greedy>,
+                      DualWithoutDefault, First<DualWithoutDefault>>),
+            0);
 #ifndef __clang__  // Before 16, it cannot compile the views of libstdc++.
   expect_refused<std::ranges::iota_view<int, int>>(0);
 #endif
