@@ -15,8 +15,8 @@
 namespace landfall::mpi {
 namespace {
 
-/// Collectives use private memory only. This is enough for the SizeRule.
-constexpr std::size_t kHeapBytes = 4096;
+/// Collectives use private memory only.
+constexpr std::size_t kLeastHeapBytes = 4096;
 
 // Never deleted: exit() without MPI_Finalize does not wait for other ranks.
 std::atomic<Runtime*> instance = nullptr;
@@ -45,7 +45,7 @@ MPI_Comm duplicate_world() {
 Runtime::Runtime(MPI_Comm own_world)
     : options(Options::from_environment(own_world)),
       own_self(own_world),
-      job(join(own_world), kHeapBytes),
+      job(join(own_world), options.least_block_bytes != 0 ? SizeRule::kHeapBytes : kLeastHeapBytes),
       packer(own_world),
       progress(own_world, job.world()),
       own_world_(own_world) {

@@ -14,7 +14,6 @@
 namespace landfall::mpi {
 namespace {
 
-constexpr std::size_t kPlaces = 255;  ///< Of two words. With their count, they fill the least heap.
 constexpr auto kFirstLook = std::chrono::milliseconds(500);
 /// Each look shows the job as alive, so they must become rare enough for a deadlock to be found.
 constexpr int kSilenceLimitsBetweenLooks = 8;
@@ -89,8 +88,8 @@ void SizeRule::show(const std::shared_ptr<Communicator>& communicator) {
 
 std::vector<std::uint64_t> SizeRule::shown_by(int rank) const {
   std::vector<std::uint64_t> standings(job_.atomic_fetch_add(words(), 0, rank));
-  for (std::size_t place = 0; place < standings.size(); ++place)
-    standings[place] = job_.atomic_fetch_add(words() + 1 + place, 0, rank);
+  // A word that changes meanwhile may be torn, so the caller fetches any that matters again.
+  job_.get_bytes(standings.data(), words() + 1, std::span(standings).size_bytes(), rank);
   return standings;
 }
 
@@ -146,10 +145,13 @@ void SizeRule::look_until_stopped(Clock::duration longest_gap) {
     lock.unlock();
     std::map<int, std::vector<std::uint64_t>> shown;
     for (const Doubt& doubt : due) {
+      if (doubt.successor == job_.rank()) continue;
       if (!shown.contains(doubt.successor)) shown[doubt.successor] = shown_by(doubt.successor);
       const std::vector<std::uint64_t>& standings = shown[doubt.successor];
       for (std::size_t place = 0; place < standings.size(); ++place) {
         if (has_left_more(standings[place], doubt.standing) &&
+            has_left_more(job_.atomic_fetch_add(words() + 1 + place, 0, doubt.successor),
+                          doubt.standing) &&
             job_.atomic_fetch_add(whole_name(place), 0, doubt.successor) == doubt.name)
           return job_.abort(kPartedWays);
       }

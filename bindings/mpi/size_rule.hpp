@@ -19,6 +19,10 @@ namespace landfall::mpi {
 /// shows how many calls it has left, and one that carries a call looks there as it waits.
 class SizeRule {
  public:
+  /// As many communicators as Open MPI or MPICH gives a process. Each place has two words.
+  static constexpr std::size_t kPlaces = 65535;
+  static constexpr std::size_t kHeapBytes = 2 * (kPlaces + 1) * sizeof(std::uint64_t);
+
   /// Collective.
   SizeRule(Job& job, Progress& progress, std::uint64_t least_block_bytes);
   ~SizeRule() { stop_watching(); }
