@@ -19,9 +19,11 @@
 #include <thread>
 #include <utility>
 
+#include "base/clock.hpp"
 #include "base/program_threads.hpp"
 #include "base/quiet_thread.hpp"
-#include "streams.hpp"
+#include "checkpoint/last_flush.hpp"
+#include "mpi_at_exit.hpp"
 
 namespace landfall::shmem {
 namespace {
@@ -30,6 +32,10 @@ constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
 constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
 /// The thread that ends the PE may need a lock that a parked one holds.
 constexpr auto kLongestParking = std::chrono::seconds(60);
+/// For a thread that keeps the lock of a stream or a Fortran unit.
+constexpr auto kTimeToFlush = std::chrono::seconds(5);
+
+bool is_under_landfall_run() { return std::getenv("LANDFALL_RANK") != nullptr; }
 
 /// The status of the shmem_global_exit that caused this error, if one did.
 std::optional<int> global_exit_status(const Error& error) {
@@ -51,7 +57,7 @@ class Launcher final : public Bootstrap {
   void report(const Error& error) noexcept override {
     // `landfall run` names the PE, and may restart. mpiexec would kill PEs that are still exiting.
     const std::optional<int> status = global_exit_status(error);
-    if (status == 0 || (status && std::getenv("LANDFALL_RANK") == nullptr)) return left();
+    if (status == 0 || (status && !is_under_landfall_run())) return left();
     actual_->report(error);
   }
 
@@ -81,6 +87,7 @@ std::atomic<bool> handlers_have_begun = false;
 std::atomic<pid_t> ending_process = 0;
 std::atomic<int> ending_status = EXIT_FAILURE;
 std::atomic<bool> announced = false;
+std::atomic<Time> earliest_exit;
 int exit_status = 0;
 
 /// False if another thread was first, or this one already runs exit handlers.
@@ -109,9 +116,33 @@ int announce(const char* call, const std::exception& cause) {
   return EXIT_FAILURE;
 }
 
+void flush_output() {
+  detail::flush_streams();
+  detail::flush_fortran_within(kTimeToFlush);
+}
+
+/// mpirun kills all PEs once one has failed, and takes its status. So each stays until the others
+/// have flushed, and the one that has ended the job goes first. `error` is the job's, or null.
+void allow_for_others(int status, const Error* error = nullptr) {
+  if (status == 0 || !initialized || runtime->process != getpid() || runtime->job.size() == 1 ||
+      is_under_landfall_run())
+    return;
+  Duration time = std::chrono::seconds(2);
+  if (error != nullptr && error->ends_job() && error->rank() != runtime->job.rank()) {
+    // A fault may have taken most of its 5 s already.
+    time = error->code() == Code::rank_aborted ? time * 3 / 2 : 3 * kWatchPeriod;
+  }
+  Time unset;
+  earliest_exit.compare_exchange_strong(unset, clock_now() + time);
+}
+
+void await_others() { std::this_thread::sleep_for(earliest_exit.load() - clock_now()); }
+
 /// For when exit handlers are running already, or would pull memory from under the program.
 [[noreturn]] void exit_without_handlers(int status) {
-  flush_and_keep_streams();
+  detail::flush_fortran_within(kTimeToFlush);
+  detail::flush_and_keep_streams();
+  await_others();
   std::quick_exit(status);
 }
 
@@ -125,7 +156,31 @@ bool another_thread_exits() {
   return ending == Ending::abruptly && !is_ending_thread && ending_process == getpid();
 }
 
-/// For the first thread that ends this PE. Destructors would free memory that other threads use.
+/// Whether the program's other threads sleep for all that `time`, in waits that only a thread ends.
+bool others_stay_parked(Duration time) {
+  const std::optional<std::string> before = parked_threads({gettid()});
+  std::this_thread::sleep_for(time);
+  return before && before == parked_threads({gettid()});
+}
+
+/// The destructor of a condition variable waits for its sleepers, and that of a thread terminates.
+void guard_handlers_against_idle_threads() try {
+  std::set_terminate([] {
+    skip_handlers(ending_status, "this PE has other threads, and one has called std::terminate");
+  });
+  start_quiet_thread([] {
+    for (std::optional<std::string> before;; std::this_thread::sleep_for(kWatchPeriod)) {
+      const std::optional<std::string> now = stuck_threads({});
+      if (now && now == before)
+        skip_handlers(ending_status, "this PE has other threads, and one waits for them");
+      before = now;
+    }
+  }).detach();
+} catch (const Error&) {
+  skip_handlers(ending_status, "this PE has other threads");
+}
+
+/// For the first thread that ends this PE. Destructors would free memory that running threads use.
 [[noreturn]] void exit_with_handlers_if_alone(int status) {
   // This ends the threads of an idle OpenMP pool.
   constexpr int kSoftPause = 1;
@@ -133,7 +188,16 @@ bool another_thread_exits() {
     reinterpret_cast<int (*)(int)>(pause)(kSoftPause);
   const std::optional<bool> is_alone = is_only_program_thread();
   if (!is_alone) skip_handlers(status, "without /proc, this PE cannot count its threads");
-  if (!*is_alone) skip_handlers(status, "this PE has other threads");
+  if (!*is_alone) {
+    if (!others_stay_parked(kWatchPeriod / 10)) skip_handlers(status, "this PE has other threads");
+    guard_handlers_against_idle_threads();
+  }
+  // It would wait for PEs that are gone. glibc's exit goes on with the next handler instead. But
+  // mpirun calls no job a success without it.
+  if (status != 0 || is_under_landfall_run()) divert_mpi_finalize([] { std::exit(ending_status); });
+  if (runtime != nullptr && runtime->process == getpid()) {
+    const std::scoped_lock awaits_the_watchers_flush(runtime->mutex);
+  }
   handlers_have_begun = true;
   std::exit(status);
 }
@@ -145,12 +209,6 @@ bool another_thread_exits() {
   exit_without_handlers(status);
 }
 
-/// mpirun kills all PEs once one has failed, so shmem_global_exit gives their watchers time.
-void flush_and_await_others(int status) {
-  flush_streams();
-  if (status != 0) std::this_thread::sleep_for(3 * kWatchPeriod);
-}
-
 /// Ends a PE that computes, or polls memory, while the job fails.
 void watch() {
   const auto nap = [] {
@@ -160,6 +218,10 @@ void watch() {
   try {
     while (nap()) runtime->job.check();
   } catch (const Error& error) {
+    allow_for_others(global_exit_status(error).value_or(EXIT_FAILURE), &error);
+    if (const std::scoped_lock lock(runtime->mutex); ending == Ending::not_yet)
+      detail::flush_within(
+          kTimeToFlush);  // Before another PE's exit makes the launcher kill this one.
     // A thread that is in a call gets time to notice, since it can exit the normal way.
     if (nap() && begin_ending(Ending::abruptly)) {
       ending_status = announce("between calls", error);
@@ -184,10 +246,14 @@ void note_status_at_exit() {
 /// Runs after the program's own exit handlers and destructors, which may still make calls.
 [[gnu::destructor]] void finalize_at_exit() {
   park_if_another_thread_exits();
-  if (!is_member()) return;
-  begin_ending(Ending::after_exit_handlers);
-  if (exit_status != 0) return runtime->job.abort(fmt::format("exit status {}", exit_status));
-  guarded("exit without shmem_finalize", leave);
+  if (is_member()) {
+    begin_ending(Ending::after_exit_handlers);
+    if (exit_status == 0) return guarded("exit without shmem_finalize", leave);
+    runtime->job.abort(fmt::format("exit status {}", exit_status));
+    allow_for_others(exit_status);
+  }
+  if (clock_now() < earliest_exit.load()) flush_output();
+  await_others();
 }
 
 /// Keeps main from beginning the exit handlers while another thread ends the PE. exit() destroys
@@ -210,6 +276,7 @@ void join(const HeapRequest& heap) {
 void start_watcher() {
   runtime->watcher = start_quiet_thread(watch);
   detail::promise_own_ending();
+  detail::is_watched_as_a_pe() = true;
 }
 
 void leave() {
@@ -221,6 +288,7 @@ void leave() {
   runtime->watcher.join();
   runtime->job.leave();
   initialized = false;
+  detail::is_watched_as_a_pe() = false;
 }
 
 void exit_everywhere(int status) {
@@ -228,7 +296,8 @@ void exit_everywhere(int status) {
   if (!begin_ending(Ending::abruptly)) exit_after_the_first(status);
   ending_status = status;
   if (member) runtime->job.abort(fmt::format("{}{}", kGlobalExit, status));
-  flush_and_await_others(member ? status : 0);
+  allow_for_others(status);
+  flush_output();
   exit_with_handlers_if_alone(status);
 }
 
@@ -260,8 +329,8 @@ void stop(const char* call, const std::exception& cause) noexcept {
   const bool first = begin_ending(Ending::abruptly);
   const int status = announce(call, cause);
   if (first) ending_status = status;
-  const auto* error = dynamic_cast<const Error*>(&cause);
-  flush_and_await_others(error != nullptr ? global_exit_status(*error).value_or(0) : 0);
+  allow_for_others(status, dynamic_cast<const Error*>(&cause));
+  flush_output();
   if (first) exit_with_handlers_if_alone(status);
   exit_after_the_first(status);
 }

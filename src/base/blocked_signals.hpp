@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-namespace landfall::shmem {
+namespace landfall {
 
 /// Keeps the program's signal handlers off this thread, and off those that it starts.
 class BlockedSignals {
@@ -23,4 +23,4 @@ class BlockedSignals {
   sigset_t before_{};
 };
 
-}  // namespace landfall::shmem
+}  // namespace landfall

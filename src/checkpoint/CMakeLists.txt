@@ -15,3 +15,4 @@ add_library(landfall_checkpoint OBJECT area.cpp array_forms.cpp checkpoints.cpp 
 target_sources(landfall_checkpoint PRIVATE fortran_writes.cpp start_variables.cpp watched_cout.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
                                           PRIVATE PkgConfig::SODIUM)
+target_sources(landfall_checkpoint PRIVATE last_flush.cpp)

@@ -1,12 +1,15 @@
-#include "streams.hpp"
+#include "checkpoint/last_flush.hpp"
 
 #include <stdio_ext.h>
 
 #include <chrono>
 #include <cstdio>
+#include <future>
 #include <thread>
 
-#include "blocked_signals.hpp"
+#include "base/blocked_signals.hpp"
+#include "base/quiet_thread.hpp"
+#include "checkpoint/flush_fortran.hpp"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's names.
 extern "C" {
@@ -18,7 +21,7 @@ FILE* _IO_iter_next(FILE*);
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
-namespace landfall::shmem {
+namespace landfall {
 namespace {
 
 /// For a thread that keeps a stream's lock, or whose reader is behind.
@@ -50,9 +53,42 @@ void flush_all(bool keep) {
   if (!keep) _IO_list_unlock();
 }
 
+/// In a thread that is left behind if it takes too long. Without a thread it takes that risk.
+std::future<void> begin_aside(void (*flush)()) {
+  const auto task = std::make_shared<std::packaged_task<void()>>(flush);
+  std::future<void> done = task->get_future();
+  try {
+    start_quiet_thread([task] { (*task)(); }).detach();
+  } catch (const Error&) {
+    (*task)();
+  }
+  return done;
+}
+
 }  // namespace
 
-void flush_streams() { flush_all(false); }
-void flush_and_keep_streams() { flush_all(true); }
+void detail::flush_within(std::chrono::milliseconds patience) noexcept try {
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  const std::future<void> streams = begin_aside(flush_streams);
+  flush_fortran_within(patience);
+  streams.wait_until(deadline);
+} catch (const std::exception&) {
+  flush_streams();
+}
 
-}  // namespace landfall::shmem
+void detail::flush_fortran_within(std::chrono::milliseconds patience) noexcept try {
+  begin_aside([] { flush_fortran(); }).wait_for(patience);
+} catch (const std::exception&) {
+  // It needs memory too.
+}
+
+void detail::flush_streams() { flush_all(false); }
+
+void detail::flush_and_keep_streams() { flush_all(true); }
+
+std::atomic<bool>& detail::is_watched_as_a_pe() noexcept {
+  static std::atomic<bool> is_watched = false;
+  return is_watched;
+}
+
+}  // namespace landfall

@@ -1,11 +1,27 @@
-// Flushes the C streams of a process whose threads may be writing to them.
+// For the bindings, which end a process whose threads may be writing.
 #pragma once
 
-namespace landfall::shmem {
+#include <atomic>
+#include <chrono>
 
-void flush_streams();
+#include "landfall/export.h"
 
-/// Also leaves each stream locked by the caller, so that no other thread writes to it again.
-void flush_and_keep_streams();
+namespace landfall::detail {
 
-}  // namespace landfall::shmem
+/// Flushes C streams and Fortran units. It returns after `patience` even if a reader has stalled,
+/// or a thread keeps a lock.
+LANDFALL_API void flush_within(std::chrono::milliseconds patience) noexcept;
+
+/// The same for Fortran units alone.
+LANDFALL_API void flush_fortran_within(std::chrono::milliseconds patience) noexcept;
+
+/// It needs no memory.
+LANDFALL_API void flush_streams();
+
+/// Also leaves each C stream locked by the caller, so that no other thread writes to it again.
+LANDFALL_API void flush_and_keep_streams();
+
+/// Whether OpenSHMEM ends this process after a fault. The preload then leaves that to it.
+LANDFALL_API std::atomic<bool>& is_watched_as_a_pe() noexcept;
+
+}  // namespace landfall::detail

@@ -133,6 +133,7 @@ shmem_alone(an_exit_handler_that_joins_a_second_waiter_ends 0 "are skipped: one 
 shmem_alone(exit_handlers_of_main_are_not_cut_silently 0 "are skipped")
 shmem_case(finalize_strands_a_waiter 1 "PE .: shmem_finalize: .*rank 1 waits in wait_until")
 shmem_case(a_wait_for_a_signal_is_no_deadlock 0 "^")
+shmem_case(a_signal_wait_for_a_signal_is_no_deadlock 0 "^")
 shmem_case(all_wait_for_each_other 1 "PE .: shmem_long_wait_until.*can never end")
 
 shmem_case(a_fault_reaches_the_programs_handler 9 "^")
@@ -238,6 +239,28 @@ foreach(status 0 3)
              env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader $<TARGET_FILE:shmem_exit_within_mpi> ${status})
   set_tests_properties(shmem.global_exit_${status}_within_mpi PROPERTIES LABELS no-sanitizer)
 endforeach()
+add_executable(shmem_finalize_at_exit finalize_at_exit.c)
+target_link_libraries(shmem_finalize_at_exit PRIVATE landfall_shmem MPI::MPI_C)
+set(finalizes ${run} --grace 1h -- env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader
+              $<TARGET_FILE:shmem_finalize_at_exit>)
+shmem_test(mpi_finalize_after_a_death 137 "the next handler ran" ${finalizes})
+shmem_test(mpi_finalize_after_global_exit 0 "the next handler ran" ${finalizes} computes)
+# With that setting, Open MPI 4 kills as promptly as 5.
+shmem_test(misuse_under_mpirun 1 "output of a computing PE" env OMPI_MCA_odls_base_sigkill_timeout=0
+           ${mpirun} $<TARGET_FILE:shmem_cases> misuse_beside_a_computing_pe)
+set_tests_properties(shmem.mpi_finalize_after_a_death shmem.mpi_finalize_after_global_exit
+                     shmem.misuse_under_mpirun PROPERTIES LABELS no-sanitizer)
+if(LANDFALL_FORTRAN AND NOT LANDFALL_SANITIZE)
+  add_executable(shmem_buffered_output buffered_output.cpp write_unit.f90)
+  target_link_libraries(shmem_buffered_output PRIVATE landfall_shmem Threads::Threads)
+  set(ways idle busy computing)
+  set(patterns "Fortran from C" Fortran Fortran)
+  foreach(way pattern IN ZIP_LISTS ways patterns)
+    shmem_test(output_is_kept_when_${way} 0 "${pattern}" sh -c
+               "rm -rf $0 && mkdir $0 && cd $0 && \"$@\" && cat unit stream | xargs" output-${way}
+               ${two_nodes} -- $<TARGET_FILE:shmem_buffered_output> ${way})
+  endforeach()
+endif()
 find_program(MPICH_LAUNCHER mpiexec.mpich)
 if(MPICH_LAUNCHER)
   shmem_test(global_exit_under_mpiexec 7 "an exit handler ran"
@@ -246,6 +269,10 @@ endif()
 if(TARGET landfall_mpi)
   shmem_test(after_mpi_init_under_the_preload 0 "^" ${mpirun}
     env LD_PRELOAD=$<TARGET_FILE:landfall_mpi> $<TARGET_FILE:shmem_after_mpi>)
+  shmem_test(global_exit_under_the_preload 0 "the result of PE 1" ${run} --
+             env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader LD_PRELOAD=$<TARGET_FILE:landfall_mpi>
+             $<TARGET_FILE:shmem_exit_within_mpi> 0)
+  set_tests_properties(shmem.global_exit_under_the_preload PROPERTIES LABELS no-sanitizer)
   add_library(shmem_late_mpi MODULE late_mpi.c)
   target_link_libraries(shmem_late_mpi PRIVATE -Wl,--no-as-needed landfall_mpi MPI::MPI_C)
   set_target_properties(shmem_late_mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

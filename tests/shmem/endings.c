@@ -274,6 +274,22 @@ CASE(a_wait_for_a_signal_is_no_deadlock) {
   if (me == 0) shmem_atomic_set(&word, SIGALRM, 1);
 }
 
+CASE(a_signal_wait_for_a_signal_is_no_deadlock) {
+  signal(SIGALRM, set_word);
+  alarm(5);
+  shmem_signal_wait_until((uint64_t*)&word, SHMEM_CMP_EQ, SIGALRM);
+}
+
+CASE(misuse_beside_a_computing_pe) {
+  static char buffer[BUFSIZ];
+  setvbuf(stdout, buffer, _IOFBF, sizeof buffer);
+  if (me != 0) puts("output of a computing PE");
+  shmem_atomic_inc(&word, 0);
+  while (me != 0) pause();
+  shmem_wait_until(&word, SHMEM_CMP_EQ, pes);
+  shmem_p(&word, 0, pes);
+}
+
 static double seconds_used(void) {
   struct timespec used;
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
