@@ -133,7 +133,8 @@ void Memory::open_to_node(const Segment& segment) {
 }
 
 void Memory::end_loans() {
-  if (gate_) gate_->shut();  // A paused neighbour may have looked at the halt before it was set.
+  // A paused neighbour may have looked at the halt before it was set. This waits for any mmap.
+  if (gate_ && has_lent_pages_) gate_->shut();
   loans().await_copy();
 }
 

@@ -61,7 +61,10 @@ class Memory final : public NodeMemory {
   bool is_plain(const Extent& addresses, Use use) const override;
   RowMaps* row_maps() const override;
   std::uint64_t least_mapped_row() const override;
-  bool prepare_to_lend() override { return copy_thread_ && copy_thread_->start(); }
+  bool prepare_to_lend() override {
+    has_lent_pages_ = true;
+    return copy_thread_ && copy_thread_->start();
+  }
   ReaderThread* reader_thread() override { return reader_thread_.get(); }
   bool may_alias(const Extent& read, const Extent& written) const override;
   bool is_mapped(const Extent& addresses) const override;
@@ -141,6 +144,7 @@ class Memory final : public NodeMemory {
   mutable HugePages huge_pages_;
   SharedPages shared_pages_;
   std::optional<Gate> gate_;
+  std::atomic<bool> has_lent_pages_ = false;
   std::optional<CopyThread> copy_thread_;
   std::unique_ptr<ReaderThread> reader_thread_;
   std::function<void(const Error&)> give_up_;

@@ -78,6 +78,7 @@ function(add_c_tests library)
                LeftToMpi.BySomeMembersIsNotHiddenByCallsBeforeItsStart
                LeftToMpi.BySomeMembersIsNotMadeUpForByAPersistentCall
                LeftToMpi.BySomeMembersIsNotForgottenWithItsCommunicator
+               LeftToMpi.BySomeMembersIsNotHiddenByManyCommunicators
                LeftToMpi.BySomeMembersIsNotForgotten)
     add_mpi_test(${test} fails "^landfall: MPI_.*LANDFALL_MPI_MIN_BLOCK lies between"
                  FILTER ${test} ENVIRONMENT ${settings})
@@ -242,6 +243,7 @@ function(add_launched_tests library)
     set_tests_properties(${mpi}.launched.${class} PROPERTIES
       ENVIRONMENT "${variables}" TIMEOUT 300 PROCESSORS 3 LABELS no-sanitizer)
   endforeach()
+  set_tests_properties(${mpi}.launched.Cuts PROPERTIES RUN_SERIAL ON)  # It times the manual's 5 s.
 endfunction()
 
 set(with_landfall -I$<TARGET_PROPERTY:landfall_fortran,Fortran_MODULE_DIRECTORY>

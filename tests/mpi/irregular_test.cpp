@@ -287,6 +287,26 @@ TEST(LeftToMpi, BySomeMembersIsNotForgottenWithItsCommunicator) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
+TEST(LeftToMpi, BySomeMembersIsNotHiddenByManyCommunicators) {
+  const bool carries = rank_in(MPI_COMM_WORLD) == 2;
+  const char mine = 0;
+  char copy = 0;
+  std::vector<char> receive(size_of(MPI_COMM_WORLD) * 2048);
+  MPI_Comm alone = MPI_COMM_NULL;
+  for (int i = 0; i < 1000; ++i) {
+    MPI_Comm_dup(MPI_COMM_SELF, &alone);
+    MPI_Allgather(&mine, 1, MPI_CHAR, &copy, 1, MPI_CHAR, alone);
+  }
+  MPI_Comm all = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &all);
+  if (carries) MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Iallgather(&mine, 1, MPI_CHAR, receive.data(), carries ? 2048 : 1, MPI_CHAR, all, &request);
+  MPI_Allgather(&mine, 1, MPI_CHAR, &copy, 1, MPI_CHAR, alone);
+  if (!carries) MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
 // All have left one call by the third, but rank 2 another than the rest.
 TEST(LeftToMpi, BySomeMembersIsNotMadeUpForByAPersistentCall) {
   const bool is_odd_one = rank_in(MPI_COMM_WORLD) == 2;

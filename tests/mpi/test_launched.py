@@ -5,6 +5,7 @@ MPI_PRELOAD is liblandfall_mpi."""
 
 import os
 import re
+import select
 import signal
 import time
 from pathlib import Path
@@ -14,6 +15,7 @@ from machines import MachinesTest, main_in_a_sandbox
 
 RANK = os.environ["MPI_RANK"]
 PRELOAD = ("env", "LD_PRELOAD=" + os.environ["MPI_PRELOAD"])
+AS_UNDER_MPIRUN = ("env", "-u", "LANDFALL_GRACE")
 
 
 class MpiTest(MachinesTest):
@@ -101,14 +103,20 @@ class Endings(MpiTest):
 
 
 class Cuts(MpiTest):
+    def assert_a_cut_ends_all_ranks_in_time(self):
+        ranks = [os.pidfd_open(self.rank(number)) for number in range(3)]
+        self.cut(1)
+        due = time.monotonic() + 5
+        for rank in ranks:
+            self.addCleanup(os.close, rank)
+            self.assertTrue(select.select([rank], [], [], max(due - time.monotonic(), 0))[0])
+
     def test_a_cut_ends_ranks_that_wait_in_mpi_whatever_their_handler(self):
         jobs = self.boot_all("init handle@0 handle@2 describe receive", wrapper=PRELOAD)
         self.await_text("sum 3", 3)
-        self.cut(1)
-        began = time.monotonic()
+        self.assert_a_cut_ends_all_ranks_in_time()
         self.fails(jobs[0], "node")
-        self.fails(jobs[1], "node", "had to end rank 2")
-        self.assertLess(time.monotonic() - began, 30, "they were given the grace of other programs")
+        self.fails(jobs[1], "node")
         self.assert_no_files_are_left()
 
     def test_a_cut_soon_ends_ranks_that_use_only_mpi(self):
@@ -116,10 +124,7 @@ class Cuts(MpiTest):
             jobs = self.boot_all("init describe receive", options)
             jobs[0].await_text("sum 3", 2)
             jobs[1].await_text("sum 3")
-            self.cut(1)
-            began = time.monotonic()
-            wait_for(lambda: not self.processes(Path(RANK).name[:15]), "the end of the ranks")
-            self.assertLess(time.monotonic() - began, 12, "that is the limit for stopped ranks")
+            self.assert_a_cut_ends_all_ranks_in_time()
             for job in jobs:
                 job.process.send_signal(signal.SIGINT)
                 self.assertNotEqual(job.finish(), 0)
@@ -130,8 +135,8 @@ class Cuts(MpiTest):
 class Handlers(MpiTest):
     """With this grace, only the preload itself ends a rank."""
 
-    def lose_a_rank(self, steps):
-        job = self.launch("--nodes 2 --grace 1h", *PRELOAD, RANK, *steps.split())
+    def lose_a_rank(self, steps, wrapper=()):
+        job = self.launch("--nodes 2 --grace 1h", *wrapper, *PRELOAD, RANK, *steps.split())
         job.await_text("sum 1", 2)
         os.kill(self.rank(1), signal.SIGKILL)
         return job
@@ -157,8 +162,14 @@ class Handlers(MpiTest):
                           RANK, "init", "write", "finalize")
         self.assertIn("carried 0 of 0", self.succeeds(job))
 
+    def test_a_rank_with_its_own_handler_does_not_wait_in_mpi_for_ever(self):
+        for wait in ("receive", "poll", "gather finalize"):
+            job = self.lose_a_rank(f"init handle note@0 describe {wait}", AS_UNDER_MPIRUN)
+            self.fails(job, "this rank waits in one of MPI's own calls")
+            self.assertEqual((self.folder / "notes").read_text(), "a result")
+
     def test_a_program_with_its_own_handler_is_told_and_goes_on(self):
-        job = self.lose_a_rank("init handle describe await gather exit")
+        job = self.lose_a_rank("init handle describe await gather exit", AS_UNDER_MPIRUN)
         job.await_text("MPI_COMM_WORLD has failed: rank 1 on node 1 died")
         (self.folder / "go").touch()
         self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
@@ -167,6 +178,25 @@ class Handlers(MpiTest):
 
 class Restarts(MpiTest):
     NODES, SPARES = 3, 2
+
+    def test_the_model_resumes_from_disk_after_all_machines_are_lost(self):
+        model = os.environ["MPI_MODEL"]
+
+        def boot_all(last):
+            for machine in range(self.NODES):
+                self.boot(machine, f"--ranks-per-node 2,1,1 --checkpoint-dir {self.folder}/disk",
+                          "env", "LANDFALL_JOB=waves", model, last)
+
+        boot_all(1000000000)
+        wait_for(lambda: list(self.folder.glob("disk/*/checkpoint-*/record")), "a checkpoint on disk")
+        for machine in range(self.NODES):
+            self.destroy(machine)
+        last = max(map(int, re.findall(r"step (\d+)", self.text))) + 100
+        boot_all(last)
+        text = "".join(map(self.succeeds, self.launchers.values()))
+        self.assertRegex(text, "begins after step [1-9]")
+        undisturbed = self.succeeds(self.launch("--nodes 4", model, last))
+        self.assertIn(re.findall("result of 4 ranks: .{16}", undisturbed)[0], text)
 
     def test_the_model_loses_a_rank_a_node_and_the_first_host(self):
         model = os.environ["MPI_MODEL"]
