@@ -219,9 +219,8 @@ void watch() {
     while (nap()) runtime->job.check();
   } catch (const Error& error) {
     allow_for_others(global_exit_status(error).value_or(EXIT_FAILURE), &error);
-    if (const std::scoped_lock lock(runtime->mutex); ending == Ending::not_yet)
-      detail::flush_within(
-          kTimeToFlush);  // Before another PE's exit makes the launcher kill this one.
+    // Before another PE's exit makes the launcher kill this one.
+    if (const std::scoped_lock lock(runtime->mutex); ending == Ending::not_yet) flush_output();
     // A thread that is in a call gets time to notice, since it can exit the normal way.
     if (nap() && begin_ending(Ending::abruptly)) {
       ending_status = announce("between calls", error);

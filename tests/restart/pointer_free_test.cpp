@@ -196,7 +196,7 @@ struct Late {
 struct Callback {
   Callback() = default;
   template <class T>
-  Callback(const T& target) : target(&target) {}
+  Callback(const T& given) : target(&given) {}
   const void* target;
 };
 // NOLINTEND(modernize-avoid-c-arrays,google-explicit-constructor)
