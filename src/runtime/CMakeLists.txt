@@ -10,3 +10,4 @@ target_sources(landfall_runtime PRIVATE fabric_start.cpp network_probe.cpp netwo
 target_sources(landfall_runtime PRIVATE in_forked_child.cpp last_thread.cpp ordinary_pages.cpp shared_pages.cpp thread_stacks.cpp)
 target_link_libraries(landfall_runtime PUBLIC landfall_progress landfall_settings landfall_status
                                        PRIVATE PkgConfig::SODIUM ${CMAKE_DL_LIBS})
+target_sources(landfall_runtime PRIVATE port_range.cpp)

@@ -9,6 +9,7 @@
 #include "runtime/engine_start.hpp"
 #include "runtime/fabric_start.hpp"
 #include "runtime/on_all_ranks.hpp"
+#include "runtime/port_range.hpp"
 #include "runtime/rail_choice.hpp"
 #include "shm/handover.hpp"
 
@@ -74,16 +75,20 @@ void connect(Attachment& attachment, std::uint64_t listener, Place place, Durati
 
 }  // namespace
 
-Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap,
+Attachment attach(Bootstrap& bootstrap, Settings settings, const HeapRequest& heap,
                   const std::function<void(std::uint64_t)>& prepare) {
   checked(sodium_init(), "start libsodium");
   const Topology topology = discover_topology(bootstrap, settings, heap);
   const Place place = topology.places[bootstrap.rank()];
 
+  Attachment attachment;
+  if (settings.port != 0) {
+    attachment.first_port = take_ports(settings.port, topology.ports());
+    settings.port = job_port(settings, *attachment.first_port - settings.port);
+  }
   const RailChoice choice = choose_rails(bootstrap, settings, topology);
 
   std::optional<EngineStart> engine;
-  Attachment attachment;
   const std::vector<std::string> bound = on_all_ranks(bootstrap, topology, [&] {
     if (place.local == 0) engine.emplace(settings, topology, choice.rails, place.node);
     prepare(choice.job_id);

@@ -23,12 +23,13 @@ struct Attachment {
   Fd kill_switch;
   Fd bulletin;  ///< Until the launcher has it.
   HomeCore home;
+  std::shared_ptr<const int> first_port;  ///< Null unless they are fixed.
 };
 
 /// Collective. Reserves the heap, starts one engine for each node, and connects this rank to its
 /// own. What goes wrong on one rank is thrown on all. That holds for `prepare` too, which every
 /// rank runs with the job's random id before any engine starts.
-Attachment attach(Bootstrap& bootstrap, const Settings& settings, const HeapRequest& heap,
+Attachment attach(Bootstrap& bootstrap, Settings settings, const HeapRequest& heap,
                   const std::function<void(std::uint64_t)>& prepare);
 
 }  // namespace landfall

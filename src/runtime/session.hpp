@@ -111,7 +111,10 @@ class Session {
     /// Raises the alarm, and waits until the job is over.
     void abort(std::string_view reason);
     void await_end();
-    void release_port() const { session_.driver_.release_port(); }
+    void release_port() const {
+      session_.driver_.release_port();
+      session_.attachment_.first_port.reset();
+    }
     /// Tells the launcher, once, why the job failed, if it has.
     void report() const { session_.report(step_); }
     /// Throws the reason why the job is over.

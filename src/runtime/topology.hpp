@@ -34,6 +34,7 @@ struct Topology {
   // Among the job's ports on this machine, where the ranks' follow those of all engines.
   int first_engine_port() const { return machine_index * (lanes + 1); }
   int rank_port() const { return machine_nodes * (lanes + 1) + machine_rank; }
+  int ports() const { return machine_nodes * (lanes + 1) + machine_ranks; }
 };
 
 /// The job's port number `index` of this machine, or 0 if any free one will do.

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <memory>
+
+namespace landfall {
+
+/// The first of `count` ports from `lowest` on that no other job of this process has, such as the
+/// MPI preload's. They are this job's for as long as the result lives.
+std::shared_ptr<const int> take_ports(int lowest, int count);
+
+}  // namespace landfall
