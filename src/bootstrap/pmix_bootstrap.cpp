@@ -54,21 +54,37 @@ bool is_under_open_mpi() { return environment_value("OMPI_COMM_WORLD_SIZE").has_
 /// Open MPI 4's server can. That of version 5 deadlocks if ranks ask it for keys that come later.
 bool can_do_without_fences() { return environment_value("OMPI_MCA_orte_hnp_uri").has_value(); }
 
+/// Processes are named as in /proc. Empty if it is gone.
+std::string parent_of(std::string_view process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  std::string line;
+  while (std::getline(status, line) && !line.starts_with("PPid:\t")) continue;
+  return status ? line.substr(line.find('\t') + 1) : "";
+}
+
 /// The link in /proc to the program of the mpirun or daemon that has started this rank, or nothing.
 std::string find_open_mpi_daemon() {
   const std::array daemons = {"orterun", "orted", "prte", "prted"};
-  for (std::string process = "self"; is_under_open_mpi();) {
-    std::ifstream status(fmt::format("/proc/{}/status", process));
-    std::string line;
-    while (std::getline(status, line) && !line.starts_with("PPid:\t")) continue;
-    if (!status) break;
-    process = line.substr(line.find('\t') + 1);
+  if (!is_under_open_mpi()) return "";
+  for (std::string process = parent_of("self"); !process.empty(); process = parent_of(process)) {
     std::string link = fmt::format("/proc/{}/exe", process);
     std::error_code ignored;
     const std::string program = std::filesystem::read_symlink(link, ignored).filename();
     if (std::ranges::count(daemons, program) != 0) return link;
   }
   return "";
+}
+
+/// Each rank that runs is a child of that daemon.
+int count_children(const std::filesystem::path& daemons_link) {
+  const std::string daemon = daemons_link.parent_path().filename();
+  int count = 0;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    if (!entry.is_symlink(ignored) && parent_of(entry.path().filename().native()) == daemon)
+      ++count;
+  }
+  return count;
 }
 
 enum class Search : std::uint8_t { cache, everywhere };
@@ -232,14 +248,23 @@ class PmixBootstrap final : public Bootstrap, public Attendant {
     const auto [index, count] = local_place();
     Presence& presence = presence_.emplace(
         environment_value("PMIX_SERVER_URI2").value_or("") + pmix_->self.nspace, index, count);
+    const int neighbours = count;
     // Ranks that have since moved to other network namespaces still meet in the fence.
     Duration half = patience / 2;
     patience -= half;
+    // One that has exited never comes, and the fence names it. The daemon may still be starting it.
+    constexpr int kPausesPerCount = 50;
+    constexpr int kShortCounts = 4;
+    int pauses = 0;
+    int short_counts = 0;
+    const auto is_over = [&] { return presence.have_all_come() || short_counts == kShortCounts; };
     spend_while_awake(half, [&](Duration time) {
-      const Time end = clock_now() + time;
-      while (!presence.have_all_come() && clock_now() < end)
+      for (const Time end = clock_now() + time; !is_over() && clock_now() < end;) {
         std::this_thread::sleep_for(kRollCallPause);
-      return presence.have_all_come();
+        if (!daemon_.empty() && ++pauses % kPausesPerCount == 0)
+          short_counts = count_children(daemon_) < neighbours ? short_counts + 1 : 0;
+      }
+      return is_over();
     });
     patience += half;
   }

@@ -152,6 +152,12 @@ class OpenMpi(JoinTest):
         self.assertIn("started 2 ranks, but each would join a job of its own", job.text)
         self.assertNotIn("sum", job.text)
 
+    def test_a_rank_that_has_exited_is_not_awaited(self):
+        job = self.mpirun("sh", "-c", '[ $PMIX_RANK = 1 ] || exec "$@"', "sh", *REPORTS_STATUS,
+                          GATHER, "gather=1", LANDFALL_STARTUP_TIMEOUT="1h",
+                          OMPI_MCA_orte_allowed_exit_without_sync="1")
+        self.assertRegex(self.ranks_fail(job, 2), r"rank 1 \(on .+\) (left without|did not) join")
+
     def test_the_deadline_names_the_missing_rank(self):
         job = self.mpirun(*REPORTS_STATUS, GATHER, "sleep=1h@1", "gather=1",
                           LANDFALL_STARTUP_TIMEOUT="4s")
