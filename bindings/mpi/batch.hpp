@@ -42,10 +42,26 @@ class Batch {
   /// The carried requests that are active.
   const std::vector<Carried>& active() const { return active_; }
   const std::optional<Carried>& first_ended() const { return ended_; }
-  bool all_have_ended() const {
-    if (!is_mixed()) return std::ranges::all_of(active_, &Request::test, &Carried::request);
+  /// Each failure takes time. So after many, the rest stay pending, as MPI allows.
+  bool has_given_up() const { return failures_ >= kMostFailures; }
+  bool test(const Carried& carried) {
+    Request& request = *carried.request;
+    if (!request.has_ended() && !has_given_up() && request.test() && request.has_failed())
+      ++failures_;
+    return request.has_ended();
+  }
+  void wait_for_all() {
+    for (const Carried& carried : active_) {
+      if (has_given_up()) return;
+      carried.request->wait();
+      if (carried.request->has_failed()) ++failures_;
+    }
+  }
+  bool all_have_ended() {
+    const auto has_ended = [this](const Carried& carried) { return test(carried); };
+    if (!is_mixed()) return std::ranges::all_of(active_, has_ended);
     // Each is tested, since only that shows a failure.
-    return std::ranges::count_if(active_, &Request::test, &Carried::request) == std::ssize(active_);
+    return std::ranges::count_if(active_, has_ended) == std::ssize(active_);
   }
   bool any_has_failed() const {
     return std::ranges::any_of(active_, &Request::has_failed, &Carried::request);
@@ -101,6 +117,9 @@ class Batch {
   int result(int status) const { return result() != MPI_SUCCESS ? MPI_ERR_IN_STATUS : status; }
 
  private:
+  static constexpr int kMostFailures = 4096;
+
+  int failures_ = 0;
   Runtime* runtime_ = Runtime::latest();
   MPI_Request* handles_;
   bool peek_;
@@ -191,7 +210,7 @@ class MixedArray {
   int conclude(int& done) {
     std::vector<Batch::Carried> ended;
     for (const auto& carried : batch_.active())
-      carried.request->test() ? ended.push_back(carried) : pending_.push_back(carried.index);
+      batch_.test(carried) ? ended.push_back(carried) : pending_.push_back(carried.index);
     done = pending_.empty() ? 1 : 0;
     const bool failed = failure_ || batch_.any_has_failed();
     if (failed) {

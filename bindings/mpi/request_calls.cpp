@@ -34,7 +34,7 @@ template <Name name>
 int test_all(int count, MPI_Request* handles, int* done, MPI_Status* statuses) {
   Batch batch(count, handles, kPeeks<name>);
   const bool carried_have_ended = batch.all_have_ended();
-  if (batch.is_mixed() && batch.any_has_failed()) {
+  if ((batch.is_mixed() && batch.any_has_failed()) || batch.has_given_up()) {
     MixedArray array(batch, count, handles, statuses);
     array.test_mpis();
     return array.conclude(*done);
@@ -99,7 +99,7 @@ int test_some_of(Batch& batch, int count, MPI_Request* handles, int* done, int* 
   }
   std::vector<Batch::Carried> ended;
   for (const auto& carried : batch.active()) {
-    if (carried.request->test()) ended.push_back(carried);
+    if (batch.test(carried)) ended.push_back(carried);
   }
   batch.progress().tick();
   return complete_several(batch, ended, status, statuses, *done, [&](const auto& carried) {
@@ -155,13 +155,13 @@ int wait(MPI_Request* handle, MPI_Status* status) {
 template <Name name>
 int wait_all(int count, MPI_Request* handles, MPI_Status* statuses) {
   Batch batch(count, handles);
-  if (batch.is_mixed()) {
+  if (!batch.is_mixed()) batch.wait_for_all();
+  if (batch.is_mixed() || batch.has_given_up()) {
     MixedArray array(batch, count, handles, statuses);
     array.wait();
     int done = 0;
     return array.conclude(done);
   }
-  for (const auto& carried : batch.active()) carried.request->wait();
   return complete_all(batch, call_mpi<name>(count, handles, statuses), statuses, count);
 }
 

@@ -68,6 +68,11 @@ void Request::wait() {
   runtime_.progress.await_carried(name(), [&] { return test(); });
 }
 
+Transfer::Need Request::nudge() {
+  runtime_.job.check();
+  return transfer_.nudge();
+}
+
 Requests::Requests(OwnSelf& own_self)
     : own_self_(own_self),
       watcher_(Progress::in_background(kWatcherThreadName, [this] { watch(); })) {}

@@ -41,12 +41,13 @@ class Request {
   void wait();
   /// MPI_SUCCESS, or the code of the failure with which the call has ended.
   int code() const { return code_; }
+  bool has_ended() const { return ended_; }
   bool has_failed() const { return ended_ && code_ != MPI_SUCCESS; }
   const char* name() const { return kCalls.at(sample_.function).name.data(); }
   void deactivate() { active_ = false; }
 
-  /// For a thread that must not call MPI.
-  Transfer::Need nudge() { return transfer_.nudge(); }
+  /// For a thread that must not call MPI. Throws once the job has failed.
+  Transfer::Need nudge();
 
  private:
   static inline std::atomic<std::uint64_t> made = 0;
