@@ -78,7 +78,7 @@ Sandia's suite (`openshmem-org/tests-sos`) has 163 programs that build against t
 0.4.1 ran exit handlers beside threads that seemed idle, and replaced `on_exit` and `exit` to order two threads that both ended the process.
 Idleness was a guess from `/proc`, and the C library's own calls of `exit` could not be replaced.
 
-Now a PE runs its handlers only if it has one thread, and otherwise says that it skips them. A thread that was just joined may still be listed,
+Now a PE runs its handlers only if it has one thread, or [the others are parked](bugs/shmem-thread-loses-buffered-output.md), and otherwise says that it skips them. A thread that was just joined may still be listed,
 so the count leaves out those with `PF_EXITING`.
 
 At first (`302452c`) the caller of `shmem_global_exit` was exempt, and called `exit` with all that this means in C. An independent tester (a model)

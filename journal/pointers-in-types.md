@@ -4,13 +4,13 @@
 
 `struct Field { int count; double* values; }` is trivially copyable. A checkpoint saved its address and a broadcast sent it, with no
 error. Only pointers and spans as the elements of a checkpoint were refused. C++20 cannot list a type's members, and a false refusal of
-plain data is worse than a miss, since the program is right.
+plain data seemed worse than a miss, since the program is right. [That choice was later reversed](bugs/hidden-pointer-is-saved-as-address.md).
 
 ## Options
 
 | Option | Outcome |
 |---|---|
-| Whether `std::bit_cast` is a constant expression | It sees private members, but fails for a union too, and so for `optional<double>`. In thought only. |
+| Whether `std::bit_cast` is a constant expression | It sees private members, but fails for a union too, and so for `optional<double>`. It now judges what the probes cannot see. |
 | Structured bindings | An anonymous union, or members in both a base and the class, is a hard error. In thought only. |
 | Initialize from a list of probes that convert to anything | Arrays are flattened, so a pointer behind `double u[1000][1000]` is out of reach. With lists of up to 200 for every type, the test file took 21 s to compile. |
 | **Skip members with `{}`, and then probe one** | It passes arrays of any size. No pack expands to `{}`, so macros write 64 positions. |

@@ -1,6 +1,4 @@
-# With over about 50,000 requests, `MPI_Waitall` reports a fault late
-
-**Open.**
+# With over about 50,000 requests, `MPI_Waitall` reported a fault late
 
 **Found by** the project itself, while it fixed [the quadratic part](failure-among-many-requests-comes-late.md).
 
@@ -10,6 +8,7 @@
 **Cause.** The job fails on time. Each request then takes about 30 µs to get its own error, which is thrown and caught several times on
 its way from the step to the status.
 
-No fix was tried. Fewer throws would only move the limit, since the call must fill in every status.
+**Fix.** Fewer throws would only move the limit. So a call on an array stops after 4,096 failures, and gives the rest `MPI_ERR_PENDING`, as MPI allows.
+The library's own thread, which held the table of requests while it failed each, stops with the job.
 
-**Test.** `known.each-failed-request-delays-the-error`.
+**Test.** `Paused.AmongVeryManyRequests`, under both MPIs.

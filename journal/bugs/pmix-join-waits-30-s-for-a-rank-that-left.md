@@ -1,11 +1,13 @@
-# Under `mpirun`, a join waits 30 s for a rank that has exited
+# Under `mpirun`, a join waited 30 s for a rank that had exited
 
-**Open.** No fix was tried. [An earlier fix](join-fails-after-mpi-finalize.md) caused it.
+**Found by** an independent tester (a model). [An earlier fix](join-fails-after-mpi-finalize.md) caused it.
 
-**Found by** an independent tester (a model).
+**How it showed.** A rank exited with 0 before it joined. Its neighbours' error took 35 s, where it had taken 4 s.
 
-**How it shows.** A rank exits with 0 before it joins. Its neighbours' error takes 35 s, where it took 4 s.
+**Cause.** A rank awaited its neighbours for half of `LANDFALL_STARTUP_TIMEOUT`, and could not tell one that had gone from one that was late.
 
-**Cause.** A rank awaits its neighbours for half of `LANDFALL_STARTUP_TIMEOUT`, and cannot tell one that has gone from one that is late.
+**Fix.** It stops once Open MPI's daemon has had fewer children than ranks for 2 s.
 
-**Test.** The expected failure `known.pmix-join-waits-30-s-for-a-rank-that-left`.
+**Cost.** A rank that waits reads `/proc` twice a second.
+
+**Test.** `test_a_rank_that_has_exited_is_not_awaited` in `launch.other_launchers.OpenMpi`.

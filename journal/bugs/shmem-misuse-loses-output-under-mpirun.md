@@ -1,11 +1,15 @@
-# After a PE's misuse under `mpirun`, the others lose their output
-
-**Open.** No fix was tried.
+# After a PE's misuse under `mpirun`, the others lost their output
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Under Open MPI 5, PEs that compute are killed before they flush their C streams. Open MPI 4 left them the time. After a PE's death, MPICH 4's `mpiexec` did the same.
+**How it showed.** Under Open MPI 5, PEs that computed were killed before they flushed their C streams. Open MPI 4 left them the time.
 
-**Cause.** A PE that stops awaits the others' flush only after `shmem_global_exit` (`bindings/shmem/runtime.cpp`), and tells `mpirun` at once.
+**Cause.** A PE that stopped awaited the others' flush only after `shmem_global_exit`.
 
-**Test.** None. CI lacks Open MPI 5.
+**Fix.** Under another launcher, each PE that fails stays for a while after its exit handlers. A PE that computes flushes as soon as its watcher sees the failure.
+
+**Cost.** Such a job ends up to 3 s later.
+
+**Not ours to fix.** When a PE is killed, `mpiexec` sends the others SIGKILL at once, and any program loses its buffers so.
+
+**Test.** `shmem.misuse_under_mpirun`.

@@ -272,7 +272,12 @@ if(TARGET landfall_mpi)
   shmem_test(global_exit_under_the_preload 0 "the result of PE 1" ${run} --
              env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader LD_PRELOAD=$<TARGET_FILE:landfall_mpi>
              $<TARGET_FILE:shmem_exit_within_mpi> 0)
-  set_tests_properties(shmem.global_exit_under_the_preload PROPERTIES LABELS no-sanitizer)
+  shmem_test(fixed_ports_beside_the_preload 0 "^" unshare --map-root-user --net
+             sh -c "ip link set lo up && exec \"$@\"" sh ${run} --port 9000 --
+             env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader LD_PRELOAD=$<TARGET_FILE:landfall_mpi>
+             $<TARGET_FILE:shmem_after_mpi>)
+  set_tests_properties(shmem.global_exit_under_the_preload shmem.fixed_ports_beside_the_preload
+                       PROPERTIES LABELS no-sanitizer)
   add_library(shmem_late_mpi MODULE late_mpi.c)
   target_link_libraries(shmem_late_mpi PRIVATE -Wl,--no-as-needed landfall_mpi MPI::MPI_C)
   set_target_properties(shmem_late_mpi PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
