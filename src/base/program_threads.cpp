@@ -214,6 +214,14 @@ std::optional<std::string> threads_in(bool (SystemCall::*is_in_wait)() const,
                                       const std::set<pid_t>& waiting) {
   const std::set<pid_t> threads = all_threads();
   if (threads.empty()) return std::nullopt;
+  // A closer look reads memory through /proc, and so waits for as long as a thread is in mmap.
+  const auto works = [&](pid_t thread) {
+    if (waiting.contains(thread) || is_watcher(thread)) return false;
+    std::string call;
+    open_about(thread, "syscall") >> call;
+    return call == "running" || call == std::to_string(SYS_mmap);
+  };
+  if (std::ranges::any_of(threads, works)) return std::nullopt;
   std::string state;
   for (const pid_t thread : threads) {
     if (waiting.contains(thread) || is_of_a_library(thread)) continue;
