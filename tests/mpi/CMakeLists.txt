@@ -91,10 +91,12 @@ function(add_c_tests library)
                Unmatched.WhenEveryRankWaitsForAnother Paused.OnACommunicatorInUse
                Paused.OnACommunicatorsFirstCall Paused.WhileARequestIsAwaited
                Paused.LeavesNothingPendingOnTheStack Paused.WhileRequestsOfBothLibrariesAreAwaited
+               Paused.AmongVeryManyRequests
                Unmatched.BesidePendingReceivesAndInEveryWaitCall Unmatched.AfterAnEarlierFailure
                EachAllocation.OfABlockingCall EachAllocation.OfANonBlockingCall
                EachAllocation.OfAPersistentCall MixedWaitall.ReturnsForAFailureBehindAPendingRequest)
-    add_mpi_test(${test} succeeds "PASSED.* 1 test" FILTER ${test})
+    # After their error, ranks wait in MPI for one that has been resumed.
+    add_mpi_test(${test} succeeds "PASSED.* 1 test" FILTER ${test} ENVIRONMENT LANDFALL_GRACE=1h)
   endforeach()
   add_mpi_test(Paused.WithTheDefaultHandler fails "^landfall: MPI_Alltoall: .*rank 4"
                FILTER Paused.WithTheDefaultHandler)

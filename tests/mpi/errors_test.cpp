@@ -458,6 +458,27 @@ TEST_F(Paused, WhileRequestsOfBothLibrariesAreAwaited) {
   if (rank_ == 0) kill(victim, SIGCONT);
 }
 
+TEST_F(Paused, AmongVeryManyRequests) {
+  constexpr int kCount = 10'000;
+  std::vector<int> receive(static_cast<std::size_t>(kCount) * size_of(MPI_COMM_WORLD));
+  std::vector<MPI_Request> requests(rank_ == 0 ? kCount : 0);
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    MPI_Iallgather(&rank_, 1, MPI_INT, &receive[i * size_of(MPI_COMM_WORLD)], 1, MPI_INT,
+                   MPI_COMM_WORLD, &requests[i]);
+  }
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  const int victim = pause_victim();
+  if (rank_ != 0) return expect_handled([&] { return scatter(0); }, MPI_ERR_OTHER, "rank 4");
+  std::vector<MPI_Status> statuses(kCount);
+  EXPECT_EQ(MPI_Waitall(kCount, requests.data(), statuses.data()), MPI_ERR_IN_STATUS);
+  EXPECT_EQ(requests.front(), MPI_REQUEST_NULL);
+  EXPECT_EQ(statuses.back().MPI_ERROR, MPI_ERR_PENDING);
+  for (int done = 0; done == 0;)
+    ASSERT_EQ(MPI_Testall(kCount, requests.data(), &done, statuses.data()), MPI_ERR_IN_STATUS);
+  EXPECT_EQ(std::ranges::count(requests, MPI_REQUEST_NULL), kCount);
+  kill(victim, SIGCONT);
+}
+
 /// Lets MPI finish what is pending, beneath a frame that covers those of the calls before.
 [[gnu::noinline]] bool stack_survives_progress() {
   std::array<volatile char, 1 << 16> frame;

@@ -165,7 +165,8 @@ class Handlers(MpiTest):
     def test_a_rank_with_its_own_handler_does_not_wait_in_mpi_for_ever(self):
         for wait in ("receive", "poll", "gather finalize"):
             job = self.lose_a_rank(f"init handle note@0 describe {wait}", AS_UNDER_MPIRUN)
-            self.fails(job, "this rank waits in one of MPI's own calls")
+            self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
+            self.assertIn("this rank waits in one of MPI's own calls", job.text)
             self.assertEqual((self.folder / "notes").read_text(), "a result")
 
     def test_a_program_with_its_own_handler_is_told_and_goes_on(self):
