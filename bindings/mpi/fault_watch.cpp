@@ -23,8 +23,6 @@ constexpr std::chrono::milliseconds kLookPeriod(100);
 constexpr std::chrono::milliseconds kTimeToRaise(1000);
 /// For a rank that has had its error, and may wait for another survivor, or that polls.
 constexpr std::chrono::seconds kTimeToRecover(5);
-/// OpenSHMEM notices the same fault, and runs the program's exit handlers.
-constexpr std::chrono::seconds kTimeForOpenShmem(30);
 constexpr std::chrono::milliseconds kTimeToFlush(2000);
 
 std::optional<Duration> given_grace() {
@@ -67,7 +65,10 @@ bool FaultWatch::pause(std::chrono::milliseconds time) const {
 }
 
 void FaultWatch::watch() try {
-  while (pause(kLookPeriod)) job_.check();
+  while (pause(kLookPeriod)) {
+    // OpenSHMEM notices the same fault, and knows whether it is a shmem_global_exit.
+    if (!detail::is_watched_as_a_pe()) job_.check();
+  }
 } catch (const std::exception& error) {
   const auto* own = dynamic_cast<const Error*>(&error);
   end_process_unless_handled(error.what(), own != nullptr && own->code() != Code::rank_aborted);
@@ -97,7 +98,6 @@ bool FaultWatch::await_standstill(const char* cause, bool is_a_rank_lost) {
 }
 
 void FaultWatch::end_process_unless_handled(const char* cause, bool is_a_rank_lost) {
-  if (detail::is_watched_as_a_pe() && !pause(kTimeForOpenShmem)) return;
   if (!pause(kLookPeriod / 2)) return;  // A carried call raises the error first, and names itself.
   if (Communicator::any_has_own_handler() || job_failure_handled()) {
     if (!await_standstill(cause, is_a_rank_lost)) return;

@@ -75,6 +75,9 @@ concept ShownPlain = sizeof(T) <= (8 << 20) && requires {
 #endif
 // NOLINTEND(modernize-avoid-c-arrays)
 
+template <class T>
+concept CopiesAsPlain = std::is_trivially_copyable_v<T> && ShownPlain<T>;
+
 // An aggregate has a member with a pointer if AnyMember can initialize that member, and
 // PlainMember cannot. The two must differ
 // in nothing else, or a class with a template constructor would take only one of them.
@@ -202,7 +205,7 @@ constexpr bool find_pointer() {
     if constexpr (kFound == true || (kFound == false && !kMayHoldReference)) {
       return kFound == true;
     } else {
-      return !requires { requires std::is_trivially_copyable_v<T> && ShownPlain<T>; };
+      return !CopiesAsPlain<T>;
     }
   }
 }

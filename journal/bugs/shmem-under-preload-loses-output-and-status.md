@@ -6,6 +6,6 @@
 
 **Cause.** The preload's watcher ends a process after 150 ms, and OpenSHMEM's needs up to 500 ms.
 
-**Fix.** The preload leaves a PE's end to OpenSHMEM, for up to 30 s.
+**Fix.** The preload leaves a PE's end to OpenSHMEM.
 
 **Test.** `shmem.global_exit_under_the_preload`.

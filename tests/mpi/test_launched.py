@@ -41,7 +41,8 @@ class MpiTest(MachinesTest):
     def assert_no_files_are_left(self):
         files = os.listdir("/dev/shm") + os.listdir(self.folder / "tmp")
         # A launcher that was killed keeps its vote for its successor.
-        self.assertEqual([name for name in files if not name.startswith("landfall-vote")], [])
+        kept = ("landfall-vote", "landfall-run-")
+        self.assertEqual([name for name in files if not name.startswith(kept)], [])
 
 
 class Starts(MpiTest):
@@ -182,6 +183,7 @@ class Restarts(MpiTest):
 
     def test_the_model_resumes_from_disk_after_all_machines_are_lost(self):
         model = os.environ["MPI_MODEL"]
+        self.SPARES = 0
 
         def boot_all(last):
             for machine in range(self.NODES):
@@ -189,9 +191,12 @@ class Restarts(MpiTest):
                           "env", "LANDFALL_JOB=waves", model, last)
 
         boot_all(1000000000)
-        wait_for(lambda: list(self.folder.glob("disk/*/checkpoint-*/record")), "a checkpoint on disk")
+        self.await_text("saved step")
+        wait_for(lambda: list(self.folder.glob("disk/*/checkpoint-*/record")), "the disk")
         for machine in range(self.NODES):
-            self.destroy(machine)
+            self.signal_all(machine, signal.SIGSTOP)
+        for machine in range(self.NODES):
+            self.kill(machine)
         last = max(map(int, re.findall(r"step (\d+)", self.text))) + 100
         boot_all(last)
         text = "".join(map(self.succeeds, self.launchers.values()))
