@@ -10,6 +10,12 @@ SAVER = BIN / "saving_rank"
 
 
 class ReturnsTest(ShutdownsTest):
+    def setUp(self):
+        super().setUp()
+        for folder in NOTE_FOLDERS:
+            for note in self.notes(self.PORT, folder):
+                note.unlink()
+
     def boot_all(self, *line):
         for machine in range(self.NODES + self.SPARES):
             if machine not in self.launchers:
@@ -28,7 +34,7 @@ class ReturnsTest(ShutdownsTest):
 
         def texts(folder):
             return {note.read_bytes() for note in notes(folder)}
-        wait_for(lambda: texts("/dev/shm") <= texts("/var/tmp"), "the notes to reach the disk")
+        wait_for(lambda: texts("/dev/shm") == texts("/var/tmp"), "the notes to reach the disk")
         self.kill_all(*machines)
         for note in notes("/dev/shm"):
             note.unlink()

@@ -67,6 +67,25 @@ class Crashes(ReturnsTest):
         self.all_restore()
 
 
+class ScriptsFolders(ReturnsTest):
+    LINE = ("--max-restarts 2", "env", "LANDFALL_CHECKPOINT_DIR=saved", "LANDFALL_JOB=ocean",
+            SAVER, "restore")
+
+    def lose(self, *machines):
+        self.boot_all(*self.LINE, "save=1#0", "wait_for_disk#0", "say=written#0", "await_error#0")
+        self.await_text("written", self.NODES)
+        self.kill_all(*machines)
+
+    def test_make_up_for_both_holders(self):
+        self.lose(1, 2)
+        self.all_restore()
+
+    def test_make_up_for_all_launchers(self):
+        self.lose(*range(self.NODES + self.SPARES))
+        self.boot_all(*self.LINE)
+        self.all_restore()
+
+
 class LostHosts(ReturnsTest):
     NODES, SPARES = 3, 1
 

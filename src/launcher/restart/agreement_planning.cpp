@@ -201,7 +201,7 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
   } else if (is_first) {
     heed_traces(prospect);
   }
-  if (rules_.has_disk && !prospect.plan && !list_successors(idle, rules_.places).empty())
+  if (has_disk(idle) && !prospect.plan && !list_successors(idle, rules_.places).empty())
     prospect = {std::nullopt, "its checkpoint in memory is lost", CheckpointId{}};
   await_parted_members(prospect);
   // The missing pieces may be with those that wait for another plan.
@@ -222,7 +222,7 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
   if (prospect.is_loss()) do_without_memory(prospect, idle);
   const bool is_surveyed = survey(prospect.plan, idle);
   self_.outlook.last_words = {};
-  if (!prospect.plan) return wait_or_give_up(prospect, others_are_busy);
+  if (!prospect.plan) return wait_or_give_up(prospect, idle, others_are_busy);
   if (give_up_if_unagreed()) return;
 
   AttemptPlan& plan = *prospect.plan;
@@ -247,17 +247,16 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
 
 /// The job may go on from its disk. Or its script may skip the Job, if that had finished.
 void AttemptAgreement::do_without_memory(Prospect& loss, const Launchers& idle) {
-  if (!rules_.has_disk && !choose_base(idle).sequel.is_passed) return;
+  if (!has_disk(idle) && !choose_base(idle).sequel.is_passed) return;
   const Duration waited = awake_ - *lost_since_;
   // After a cut, holders are not all heard again at once.
-  if (rules_.has_disk && waited < rules_.silence) return;
+  if (has_disk(idle) && waited < rules_.silence) return;
   const bool may_return =
       waited < kSettling || std::ranges::any_of(roster_.all(), [](const auto& each) {
         return !each.second.is_present && !each.second.has_exited();
       });
   Prospect without = plan_without_memory(loss, idle, rules_.places, rules_.spares, last_members_);
-  if (!rules_.has_disk && without.plan && waited < rules_.patience && may_return)
-    return hold_wait();
+  if (!has_disk(idle) && without.plan && waited < rules_.patience && may_return) return hold_wait();
   loss = std::move(without);
   self_.outlook.advice = loss.advice;
 }
@@ -292,7 +291,8 @@ std::vector<int> AttemptAgreement::unmet_spares() const {
   return unmet;
 }
 
-void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are_busy) {
+void AttemptAgreement::wait_or_give_up(const Prospect& prospect, const Launchers& idle,
+                                       bool others_are_busy) {
   plannable_since_.reset();
   if (prospect.is_outage) return;
   // Its own reason would now name the launcher that has just left, too.
@@ -316,7 +316,7 @@ void AttemptAgreement::wait_or_give_up(const Prospect& prospect, bool others_are
       return leave_with({earlier->cause, earlier->is_in_doubt});
     return give_up(self_.outlook.last_words);
   }
-  if (prospect.is_loss() && !rules_.has_disk && is_certain(prospect)) give_up(explain(prospect));
+  if (prospect.is_loss() && !has_disk(idle) && is_certain(prospect)) give_up(explain(prospect));
 }
 
 /// Only a launcher that has been in every attempt since the checkpoint's origin knows which

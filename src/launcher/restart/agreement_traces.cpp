@@ -24,6 +24,7 @@ bool AttemptAgreement::has_hung_disk() const { return awake_ - recorded_at_ > kL
 
 void AttemptAgreement::note_stored(const Checkpoint& stored) {
   self_.trace.names.insert(stored.names.begin(), stored.names.end());
+  self_.trace.has_folder |= stored.has_folder;
 }
 
 void AttemptAgreement::hear_trace(const Trace& other) {
@@ -31,6 +32,7 @@ void AttemptAgreement::hear_trace(const Trace& other) {
   if (other.run != trace.run) return;
   trace.ended = std::max(trace.ended, other.ended);
   trace.names.insert(other.names.begin(), other.names.end());
+  trace.has_folder |= other.has_folder;
 }
 
 void AttemptAgreement::keep_trace() {
@@ -64,6 +66,13 @@ bool AttemptAgreement::leaves_trace() const {
          (trace.ballot > 1 || std::ranges::any_of(roster_.all(), may_have_missed_it));
 }
 
+/// Without a checkpoint that says so, only traces can tell.
+bool AttemptAgreement::has_disk(const Launchers& idle) const {
+  if (rules_.has_disk) return true;
+  if (const Checkpoint base = choose_base(idle); base.exists()) return base.has_folder;
+  return std::ranges::any_of(idle, [](const Status* each) { return each->trace.has_folder; });
+}
+
 /// `first` is a first plan, of launchers that have met none from an earlier attempt.
 void AttemptAgreement::heed_traces(Prospect& first) const {
   std::map<std::uint64_t, std::uint32_t> ended;
@@ -73,14 +82,16 @@ void AttemptAgreement::heed_traces(Prospect& first) const {
   }
   std::set<std::uint64_t> names;
   std::set<int> successors;
+  bool has_folder = rules_.has_disk;
   for (const auto& [id, peer] : roster_.all()) {
     const Trace& trace = peer.status.trace;
     if (peer.status.run != 0 || trace.ballot <= ended[trace.run]) continue;
     names.insert(trace.names.begin(), trace.names.end());
+    has_folder |= trace.has_folder;
     if (peer.status.vote.run == trace.run) successors.insert(id.launcher);
   }
   if (names.empty()) return;
-  if (rules_.has_disk) {
+  if (has_folder) {
     // The restore then fails if the folder has nothing.
     first.plan.value().base.names = names;
     return;

@@ -245,7 +245,7 @@ class AttemptAgreement {
   void do_without_memory(Prospect& loss, const Launchers& idle);
   bool may_yet_improve(const AttemptPlan& plan, const Launchers& idle) const;
   std::vector<int> unmet_spares() const;
-  void wait_or_give_up(const Prospect& prospect, bool others_are_busy);
+  void wait_or_give_up(const Prospect& prospect, const Launchers& idle, bool others_are_busy);
   bool is_certain(const Prospect& loss) const;
   void propose(AttemptPlan plan, const Launchers& idle);
   bool has_open_proposal();
@@ -285,6 +285,7 @@ class AttemptAgreement {
 
   void hear_trace(const Trace& other);
   void keep_trace();
+  bool has_disk(const Launchers& idle) const;
   void heed_traces(Prospect& first) const;
 
   void list_spares();

@@ -240,6 +240,7 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
   } else if (is_message(request, kMovingRequest, 1)) {
     have_stopped_to_move_ = true;
   } else if (is_message(request, kFolderRequest, 4)) {
+    names_with_folders_.insert(request[3]);
     folder_keeper_.note_use({request[2], request[3], run_, ballot_});
     if (const std::uint64_t view = number_in(request[4]); view != 0) folder_view_ = view;
   } else if (is_message(request, kFolderRefusedRequest, 2)) {
@@ -299,6 +300,7 @@ void CheckpointService::store(int rank, const Fields& request) {
   }
   Checkpoint checkpoint = ownership_.describe(id, number_in(request[4]));
   if (number_in(request[8]) != 0) checkpoint.copy_of = base_.origin();
+  checkpoint.has_folder = names_with_folders_.contains(checkpoint.owner.name);
   ledger_.store(rank, checkpoint, std::move(deposit));
   surroundings_[checkpoint.origin()][rank] = request[5];
   if (checkpoint.owner.name.empty()) last_unnamed_[rank] = request[5];

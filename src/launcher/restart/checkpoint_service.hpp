@@ -99,6 +99,7 @@ class CheckpointService {
   Checkpoint base_;
   Ownership ownership_;
   FolderKeeper folder_keeper_;
+  std::set<std::string> names_with_folders_;
   std::uint64_t folder_view_ = 0;
   std::string refusal_;
   std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.

@@ -56,25 +56,27 @@ std::string text_of(const Vote& vote) {
   return {reinterpret_cast<const char*>(&vote), sizeof vote};
 }
 
-std::string line_of(const Trace& trace) {
-  return fmt::format("{} {} {} {};\n", trace.run, trace.ballot, trace.ended,
-                     fmt::join(trace.names, " "));
-}
-
 }  // namespace
 
 Legacy::Legacy(const Meeting& meeting, int launcher, Time now)
     : vote_(name_note("vote", meeting, launcher, describe_machine())),
       trace_(name_note("run", meeting, launcher, describe_run(meeting.run))),
-      directory_(trace_.text().substr(trace_.text().find('\n') + 1)),
+      token_(hash_text(meeting.token)),
+      directory_(trace().run == 0 ? "" : trace_.text().substr(trace_.text().find('\n') + 1)),
       next_look_(now + kLookPeriod) {}
 
 Vote Legacy::vote() const { return vote_in(vote_.text()); }
 
+std::string Legacy::line_of(const Trace& trace) const {
+  return fmt::format("{} {} {} {} {:d} {};\n", token_, trace.run, trace.ballot, trace.ended,
+                     trace.has_folder, fmt::join(trace.names, " "));
+}
+
 Trace Legacy::trace() const {
   Trace trace;
   std::istringstream line(trace_.text());
-  line >> trace.run >> trace.ballot >> trace.ended;
+  if (std::uint64_t token = 0; !(line >> token) || token != token_) return trace;
+  line >> trace.run >> trace.ballot >> trace.ended >> trace.has_folder;
   for (std::uint64_t name = 0; line >> name;) trace.names.insert(name);
   return trace;
 }

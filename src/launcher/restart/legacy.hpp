@@ -24,8 +24,11 @@ class Legacy {
   void close(const AttemptAgreement& agreement);
 
  private:
+  std::string line_of(const Trace& trace) const;
+
   KeptNote vote_;
   KeptNote trace_;         ///< A line for the Trace, and then the directory.
+  std::uint64_t token_;    ///< A hash. It stays out of the names of files, which other users see.
   std::string directory_;  ///< Packed.
   Time next_look_;         ///< At the directory.
 };

@@ -80,10 +80,10 @@ std::optional<Legacy> open_legacy(const Launch& launch, const std::optional<Meet
   return std::make_optional<Legacy>(*meeting, launch.seat->node, clock_now());
 }
 
-std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules) {
-  const std::string base = plan.base.exists() ? fmt::format("step {}", plan.base.step)
-                           : rules.has_disk   ? "what is on disk"
-                                              : "the beginning";
+std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules, bool has_folder) {
+  const std::string base = plan.base.exists()             ? fmt::format("step {}", plan.base.step)
+                           : rules.has_disk || has_folder ? "what is on disk"
+                                                          : "the beginning";
   if (plan.is_retry)
     return fmt::format("trying again from {}, which uses no restart: {}", base, plan.news);
   return fmt::format("restart {} of {} from {}: {}", plan.restarts, rules.max_restarts, base,
@@ -334,7 +334,8 @@ class Restarter {
     attempt_.emplace(*this, plan, place);
     if (plan.is_retry) attempt_->supervisor.set_retry(plan.ballot);
     if (!plan.is_first && place == 0)
-      attempt_->line_is_written = log_in_background(describe_restart(plan, rules_));
+      attempt_->line_is_written =
+          log_in_background(describe_restart(plan, rules_, agreement_.status().trace.has_folder));
     checkpoints_.begin_attempt(
         plan, attempt_->launch,
         place == 0 || rules_.succession().is_standing(agreement_.status().launcher));
@@ -445,7 +446,8 @@ class Restarter {
   int conclude() const {
     const Status& status = agreement_.status();
     if (status.phase == LauncherPhase::succeeded) return 0;
-    if (const Checkpoint& last = agreement_.last_checkpoint(); last.exists() && !rules_.has_disk) {
+    if (const Checkpoint& last = agreement_.last_checkpoint();
+        last.exists() && !last.has_folder && !rules_.has_disk) {
       log_line(
           "this launcher leaves after {}, and hears of none that stays. The checkpoint of step {} "
           "ends with the last launcher, and those that start later begin afresh. To keep "

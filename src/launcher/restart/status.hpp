@@ -64,6 +64,7 @@ struct Checkpoint {
   /// A restore confirms its pieces anew. This is the checkpoint that first had them, if another
   /// did.
   CheckpointId copy_of{};
+  bool has_folder = false;  ///< Its Job keeps copies on disk, perhaps by its script's choice.
 
   bool exists() const { return id.ballot != 0; }
   /// Checkpoints of one origin have the same bytes, so a restore may mix their pieces.
@@ -271,6 +272,7 @@ struct Trace {
   /// Of the last attempt after which a launcher has told the user that the run was over.
   std::uint32_t ended = 0;
   std::set<std::uint64_t> names{};  ///< As in Checkpoint.
+  bool has_folder = false;          ///< Any of those had.
 
   bool has_ended() const { return ended != 0 && ended >= ballot; }
 };
@@ -338,6 +340,10 @@ struct Status {
   }
   /// Whether no successor can have its vote without knowing what that was used for.
   bool is_recorded() const { return recorded.run != vote.run || recorded == vote; }
+  /// Its ranks are gone, and another attempt may need their pieces.
+  bool may_hand_on() const {
+    return phase == LauncherPhase::idle || (phase == LauncherPhase::done && !history.has_succeeded);
+  }
   bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
 
   /// Of the last attempt that it was in, or has inherited.
