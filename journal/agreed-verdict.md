@@ -127,6 +127,24 @@ So in some Rk the step splits. This is the two generals' problem. More rounds on
 The argument does not show that every split of `hidden_verdict` is forced, only that some remain. A's side of such a run has
 no majority, or B's has none, so one of the two errors says "not agreed".
 
+## A check of these proofs
+
+A second author (a model), who wrote neither the proofs nor the verdict, read each step against the code.
+
+**The proofs of agreement hold,** for witnesses, for signatures, and for one of each. They rest on these facts, which the text takes for granted:
+
+| Step | What makes it true |
+|---|---|
+| An engine knows every decision that its leaders have shown. | A leader writes its log and then reads the halt, and the engine does the reverse. The log's own store is only a release, so this needs the fence in `Node::has_halted`. |
+| A witness learns nothing more from its logs. | They are read once after the halt, and `hold` waits for that. |
+| A bit of a witness or signer belongs to one state. | `on_change` clears both sets, and `on_state` merges them only for equal digests and members. |
+| What an engine publishes early is part of its verdict. | It does so only once it is heard, which it stays. From then on it drops no decision. |
+| A later step cannot replace a decision that is still needed. | Its deposit, too, sums the vote of the node that would need the earlier one. |
+
+**The proof that some step must split holds,** for a port that may hold back everything from any moment on. It says nothing of any given rate.
+The README had cited it for ports of 24 kbit/s and for all of `hidden_verdict`. There, datagrams went on arriving, which its runs exclude. Nearly all those splits
+[were avoidable](bugs/avoidable-splits-under-loss.md).
+
 ## Repairs on a shallow port
 
 The splits of [repairs-overflow-shallow-port](bugs/repairs-overflow-shallow-port.md) are not of that kind: the verdict's own datagrams caused the loss.

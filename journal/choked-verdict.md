@@ -153,7 +153,7 @@ And a datagram of 1,500 bytes takes 0.5 s at 24 kbit/s, which is the longest lul
 | That, with one contact a beat | 4, 6 | 188, 11 |
 | A lull of 1 s, which triples the late errors of `strays_in_turn` | 44, 0 | 283, 4 |
 
-None was kept. Most only turn jobs that end at once into jobs that live long enough to split. A remedy would need heartbeats of far under 268 bytes, and would only move the limit.
+The last was [kept later](bugs/avoidable-splits-under-loss.md), once strays could be told apart. The others only turn jobs that end at once into jobs that live long enough to split. A remedy would need heartbeats of far under 268 bytes, and would only move the limit.
 
 **The error is still late** on these ports, since it waits for the decisions. If a member dies during a choked verdict, the others wait ten periods for it, which is up to 10 s while their ports stay full.
 

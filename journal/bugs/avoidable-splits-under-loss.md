@@ -13,9 +13,21 @@
 
 In the first 3,000 schedules of `lossy_confirmation_20`, splits fell from 15 to none, and late errors from 45 to 2. In those of `choked_verdict_24`, the one split is gone.
 
-**Still open.** `choked_verdict_24` splits on seed 3044. The job's own heartbeats and votes fill that port before any engine can see the queue.
-A protocol that began more slowly might avoid it, so it is not proved forced. `sim.choked_verdict_24.split` shows it.
+**The last cause** was in how a queue is noticed. Late datagrams formed one stretch only if they came at most 0.5 s apart, and they are counted only with each beat. At 24 kbit/s a vote of 1 KiB takes 0.48 s, and
+at 93 kbit/s a block's datagram takes 0.77 s. So the stretch kept beginning anew, and no queue was believed. The node took itself for deaf, filled its port with urgent heartbeats, and settled alone.
+A stretch now outlasts a gap of 1 s. An earlier trial of that was dropped since it tripled the errors that [strays](strays-pass-for-hearing.md) put off. Those are now told apart.
 
-**Cost.** A few more datagrams during a verdict.
+| Splits | Gap of 0.5 s | 0.7 s | 1 s |
+|---|--:|--:|--:|
+| 4,000 of `choked_verdict_24` | 3 | 0 | 0 |
+| 300 of `hidden_verdict` | 28 | 18 | 1 |
 
-**Tests.** `sim.lossy_confirmation.last_echo_is_repeated`, `sim.lossy_confirmation_20.agrees` and `sim.choked_verdict_24.nobody_settles_alone`.
+**Still open.** A port that delivers less than a datagram a second still hides its queue. [Some such splits are forced](../agreed-verdict.md#a-hidden-queue-must-split-some-step).
+`sim.hidden_verdict.split` shows one that is left.
+
+**A node that was paused** behind choked ports may differ, as P6 says. The judge had also bound it if its pause ended 0.7 s before the first verdict, which only a quick verdict can give.
+The new suite `choked_return` aims at that: 14 of 1,000 schedules differ on the node that the fault touched, and none on another.
+
+**Cost.** A few more datagrams during a verdict. Nodes that now see their queue wait for it: 78 of 300 errors of `hidden_vote_of_many` are late, where 56 were.
+
+**Tests.** `sim.lossy_confirmation.last_echo_is_repeated`, `sim.lossy_confirmation_20.1`, `sim.choked_verdict_24.*`, `sim.hidden_verdict.agrees` and `sim.choked_return.agrees`.

@@ -1,13 +1,12 @@
-# Faults in turn that begin during the join may give a late error
-
-**Open.** No fix has been tried.
+# Faults in turn that began during the join gave a late error
 
 **Found by** the simulator: 1 of 4,000 fresh seeds of `in_turn` (1600000934).
 
-**How it shows.** One of 18 engines is paused for 2.4 s as the job joins, and its node is then cut off twice in turn. A
-survivor has its error after 7.9 s, not 5 (P4).
+**How it showed.** One of 18 engines was paused for 2.4 s as the job joined, and its node was then cut off twice in turn. A
+survivor had its error after 7.9 s, not 5 (P4).
 
-**Cause.** It is [stray copies that pass for hearing](strays-pass-for-hearing.md). While the node is deaf, late copies of what it missed keep coming,
-and at 3.3 s make up a queue of 0.15 s. So it gives a sign of life, from which the others count anew.
+**Cause.** While the node was deaf, late copies of what its full socket had dropped made up a queue. So it gave a sign of life, from which the others counted anew.
 
-**Test.** `sim.in_turn.late_error_in_the_join` expects the failure.
+**Fix.** [Such copies count for nothing](strays-pass-for-hearing.md).
+
+**Test.** `sim.in_turn.strays_in_the_join`, and `sim.strays_in_turn.late_error`, which aims at it.

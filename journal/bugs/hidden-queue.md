@@ -8,7 +8,7 @@
 
 | Promise | What happens | In the suite that aims at it |
 |---|---|---|
-| P6 | The slow node, which no fault touched, succeeds in a step that fails on another such node | 38 of 500 of `hidden_verdict`, whose port is slow both ways |
+| P6 | The slow node, which no fault touched, succeeds in a step that fails on another such node | 1 of 600 of `hidden_verdict`, whose port is slow both ways |
 | P4 | The error names the wrong node | 7 of 1,000 of `hidden_queue_cut` |
 | P7 | A pause of 2 s ends the job | 5 of 2,000 of `hidden_queue_pause` |
 
@@ -32,8 +32,8 @@ verdict was not agreed.
 That proof needs both ways hidden. With only one slow way out, the slow node hears the others' verdict, and can follow
 it if it has not yet shown its own decision.
 
-In `hidden_verdict` the way in is full too, with the victim's blocks, at about 100 kbit/s. They come too seldom to show a
-queue. The slow node has its partner's vote, while its own waits behind data. Each then hears nobody, and settles alone: the
+In `hidden_verdict` the way in is full too, with the victim's blocks, at about 100 kbit/s. They [mostly show the
+queue now](avoidable-splits-under-loss.md). Where not, the slow node has its partner's vote, while its own waits behind data. Each then hears nobody, and settles alone: the
 slow node commits the decision that it holds, and its partner has none.
 
 **Fixed in part**. A leader deposits each decision with two other leaders, who log it, before it shows it. So the decision
@@ -80,4 +80,4 @@ tried.
 **Test**. `sim.hidden_vote_of_many.slow_node_follows_the_verdict`, `sim.hidden_vote.agrees`,
 `sim.hidden_vote_of_many.agrees` and `sim.hidden_decision.deposit_is_ahead_of_the_data` allow no split.
 `sim.hidden_verdict.split`, `sim.hidden_queue_cut.wrong_node`, `sim.queued_vote_lost_node.wrong_node` and
-`sim.hidden_queue_pause.job_ends*` expect the failures that are left.
+`sim.hidden_queue_pause.job_ends` expect the failures that are left.

@@ -24,6 +24,6 @@ from draining, so the verdict waited for the whole queue twice (`sim.queued_vote
 above as they were. A node without a step in doubt could give its
 ranks their error and stay to pass news on. That is not built.
 
-**Test**. `sim.slow_silence.agrees`, `sim.slow_port_faults.late_error`, `sim.queued_vote_lost_node.late_error`,
-`sim.long_path_in_time.late_error` and `sim.long_confirmation.late_error` expect a bounded number of these, and fail on any other violation.
+**Test**. `sim.slow_port_faults.late_error`, `sim.queued_vote_lost_node.late_error`,
+`sim.long_path_in_time.late_error` and `sim.dying_in_overflow.late_error` expect a bounded number of these, and fail on any other violation.
 A third case, the slow search for an MTU, is [fixed](endless-mtu-search-on-long-path.md).

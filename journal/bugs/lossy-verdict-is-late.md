@@ -20,4 +20,6 @@ Still more repeats were not tried: on a slow link they would cause the loss that
 
 Since the repairs are [paced](../agreed-verdict.md#results), 0.6% of `lossy_verdict` are late, but a real job of 8 nodes took up to 7 s at 40% loss. [Later runs](../choked-verdict.md) took at most 6.3.
 
-**Test.** `sim.lossy_verdict.late_error` and `agrees` expect a bounded number of errors within 6 s, and fail on any other violation.
+About 1 in 1,000 of `lossy_verdict` is late today, by under 0.1 s. That is less than the path's delay, which P4 adds and the judge does not.
+
+**Test.** `sim.lossy_verdict.agrees` allows two errors that are under 0.2 s late, and no other violation.

@@ -1,13 +1,18 @@
-# A dead link that no call needs ends the job, after a mismatch on a dropped plan
+# A dead link that no call needed ended the job, after a mismatch on a dropped plan
 
 **Found by** an independent tester (a model), part: the fixes to spent votes.
 
-**How it shows.** Rank 1 has started a plan, its link to rank 0 dies, and rank 0 drops the plan. Rank 1 handles its `mismatch`, and all
-compute. 3 s later the job ends for the dead link (P7). In 0.4.0 it ends even without the mismatch.
+**How it showed.** Rank 1 had started a plan, its link to rank 0 died, and rank 0 dropped the plan. Rank 1 handled its `mismatch`, and all
+computed. 3 s later the job ended for the dead link (P7).
 
-**Cause.** By reading: rank 1's last vote is lost, so rank 0's farewell stays undecided. Once it has shown the mismatch, that step counts as
-awaited. Its node then says that it misses a vote, which makes the vote needed.
+| What counted as a need | Now |
+|---|---|
+| Rank 1's last vote was lost, and rank 0's node said that it missed one. | A farewell that has met a mismatch says so only while another node does. That node may be waiting for what this one passes on. |
+| Rank 0's own votes had no acknowledgment. | They count only unless their target [says that it does not wait](unacknowledged-vote-of-finished-step-ends-job.md) in that step. For that, a ballot also logs the start of its entry vote. |
+| Rank 1's word that it had cancelled its blocks was lost. | No call waits for that, and whatever follows it counts by itself. |
 
-**Open.** No fix was tried. In a vote of several rounds others may depend on that rank to pass votes on, and a link that is wrongly excused hangs the job.
+**What stays.** In a vote of several rounds, a node that has dropped the plan still insists on the sums that it passes on, even to a node that has dropped it too.
 
-**Test.** The expected failure is `known.lost-vote-for-dropped-plan-ends-job`.
+**Cost.** One more record of 25 bytes in the log, for a step with blocks that takes an entry vote.
+
+**Test.** `sim.started_plan_dropped.1` and `network.DroppedPlan`.

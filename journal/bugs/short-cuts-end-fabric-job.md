@@ -1,6 +1,6 @@
 # Short cuts, or one broken connection, end a job on the fabric
 
-**Open in part:** for providers other than `tcp`.
+**Open in part:** for providers other than `tcp`, in a job of one card. With more, [the others take over](dead-fabric-port-replaces-healthy-machine.md).
 
 **Found by** an independent tester (a model).
 
@@ -30,11 +30,10 @@ While probes go unanswered, a lane opens a spare endpoint every 0.1 s, since a c
 **Cost.** Each frame has a seal, and each write an entry in a hash table. A lane that renews links holds a few more endpoints.
 Behind ports of 2 Mbit/s, one round of 1 MiB blocks took 26.7 s in place of 23.3, and 14% more bytes, presumably through needless renewals. At 4 and 10 Mbit/s nothing changed (one run each).
 
-**What stays.** Seed 1367 of `fabric_cuts` ends on the votes' UDP link: at 10% loss, the answers to both probes between two cuts are lost.
-`sim.fabric_cuts.lossy_link_ends_job` shows it.
+Seed 1367 of `fabric_cuts` showed [a bug of the votes' UDP link](lossy-link-between-two-cuts-ends-job.md).
 
 **Seen on the way.** Seed 48 of `dead_fabric` now met "nobody woke rank 4 for its work". In an all-to-all whose sizes differ, the rank expected
 8 bytes from a neighbour that had none for it, and so did not wake it. `Transfer::advance` counted the look at that missing block as work,
 though the step can only go on with the vote, which does wake the rank. It no longer does.
 
-**Tests.** `fabric.StuckConnections`, `fabric.BrokenConnections`, `fabric.ShortCut`, `sim.fabric_cuts` and `unit.RingsTest`.
+**Tests.** `fabric.StuckConnections`, `fabric.BrokenConnections`, `fabric.ShortCut`, `fabric.CutsInTurn`, `sim.fabric_cuts` and `unit.RingsTest`.

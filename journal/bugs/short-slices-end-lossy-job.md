@@ -1,12 +1,17 @@
-# A job that runs in slices of 0.1 s on a lossy network may be ended
+# A job that ran in slices of 0.1 s on a lossy network was ended
 
 **Found by** the project itself: 1 of over 200 recorded jobs under faults.
 
-**How it shows.** All ranks and engines are stopped for 0.5 s after every 0.1 s, under the profile `hostile`. Within 15 s about a third of such
-jobs end with "has been silent for 3s", though a suspension must not count (P7). 0.4.0 has it too.
+**How it showed.** All ranks and engines were stopped for 0.5 s after every 0.1 s, under the profile `hostile`. Within 15 s about a third of such
+jobs ended with "has been silent for 3s", though a suspension must not count (P7).
 
-**Cause.** Not traced. A slice has room for one heartbeat, and 5% are lost.
+**Cause.** Each suspension held back a few datagrams, and those of several in a row passed for a queue. A node that lacks its echo beats every 10 ms, but not if a queue explains that.
+So each slice had one heartbeat, sent before the node had heard anybody, and it renewed no sign of life.
 
-**Open.** It was found too late to try a fix. Slices of 1 s pass.
+**Fix.** For one beat after its own outage, a node that lacks its echo beats urgently, queue or not.
 
-**Test.** The expected failure is `known.short-slices-end-lossy-job`.
+**A wrong guess** was that the node still took the job for suspended. Mending that left 105 of 2,000 jobs ended, against 103.
+
+**Cost.** Up to ten more heartbeats after a pause.
+
+**Test.** `sim.slices.1`. None of 2,000 jobs ends now, and real jobs pass too.

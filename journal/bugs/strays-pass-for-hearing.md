@@ -1,9 +1,7 @@
 # A few stray copies gave a deaf node a sign of life
 
-**Open.** Only for three or more copies that come in order and about 1 s late, just as through a new queue. The error is
-then later by less than their delay, which the rule on queues allows and the simulator's judge does not
-(`sim.strays_in_turn.late_error`, expected to fail). Nothing at the receiver tells them apart in time.
-That suite copies every datagram, up to 5 s late. Then 12% of its errors are late, by up to 3 s. If a fifth are copied, 1% are.
+**Open in part.** `strays_in_turn` copies every datagram, up to 5 s late, and has sockets of 24 kB. About 1 error in 250 is still late there, by up to 2.5 s, where 12% were.
+In the one that was traced, the alarms overflowed those sockets and choked the verdict. `sim.strays_in_turn.late_error` allows 3 in 300.
 
 **Found by** the simulator (`in_turn` 910010681 and 910011521).
 
@@ -17,6 +15,10 @@ zero, and the first late datagram seemed to continue a stretch that began at zer
 
 **Fix**. The first late datagram begins a stretch. Late datagrams count as hearing only if their delay is what a new
 queue can have grown to, or once the queue is believed to be over 0.5 s.
+
+Three or more copies in order still passed for a new queue. But a queue goes on where the socket left off, and strays come out of the hole that the full socket made. So a late datagram
+that was sent while the socket lay unread counts only if its number follows the last from that sender. After one that does not, none of that time counts, neither as a queue nor as distance.
+Of 2,000 schedules 248 had been late. The first half of that rule left 9, and the whole 1. The [longer gap in a stretch](avoidable-splits-under-loss.md) gave some of that back.
 
 Dropped: always waiting for those 0.5 s ended 21 of 3,000 jobs of `hidden_queue_pause`, against 8 before and 9 now.
 Ignoring only heartbeats fixed neither schedule, as the copies were data.

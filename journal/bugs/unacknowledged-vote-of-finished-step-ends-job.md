@@ -1,7 +1,5 @@
 # A dead link ended the job while all ranks computed, over a vote that had arrived
 
-**Open.** Only where the other end of the link then waits in another step: see below.
-
 **Found by** an independent tester (a model), part: the fixes of failure detection.
 
 **How it showed.** A link died one way while a rank was late for a barrier. The barrier succeeded everywhere, and the link
@@ -14,20 +12,15 @@ lost vote, so the link counted as needed.
 of other nodes. A link that holds only votes of steps which the sender has decided is judged only while its other end
 waits so. It is probed all along, so a vote that was really lost gives its error as early as before.
 
-The mark does not name the step. So the link still counts as needed while its other end waits that long for any other
-step, such as one of a team with a late member.
+The mark does not name the step, so the link still counted as needed while its other end waited in any other. Now a node whose spent votes have gone unanswered for 1 s also
+asks that end, by way of the others. The answer is a Bloom filter of the steps in which it waits (`src/failure/inquiries.cpp`). Without an answer the mark alone decides, so a lost vote is never excused for lack of one.
+That leaves the old error where the answer takes over 2 s, and by chance where the other end waits in dozens of steps at once.
 
-Three ways to name it were weighed, and none was built:
-
-- The sender could keep it in mind once the other end has shown no mark since the step. That does nothing where one wait
-  follows the other at once.
-- Heartbeats could tell when each node's oldest wait began. That doubles their table, and fails beside an older wait.
-- The sender could ask about the step by way of other nodes. That is exact, but a new protocol whose round trip must fit
-  into the 5 s.
+A first draft asked about every silent link, with every beat. That doubled the heartbeats, and a job behind ports of 200 kbit/s stood still for 40 s (`choked_return` 85).
 
 The simulator's judge took such lost acknowledgments for a need, and so faulted `long_path` 940000187, whose link is
 first needed 10.6 s after it died. It now excuses two ranks that have traded only votes, all of which have arrived.
 
-**Cost.** A heartbeat passes on ages of up to 82 s, not 164.
+**Cost.** A heartbeat passes on ages of up to 82 s, not 164. While a node is asked, every engine sends half as many datagrams again.
 
-**Test.** `sim.spent_vote.1`. `sim.spent_vote_beside_wait.job_ends` expects the failure that is left.
+**Test.** `sim.spent_vote.1` and `sim.spent_vote_beside_wait.1`. Both also demand the error if the link loses the vote itself.
