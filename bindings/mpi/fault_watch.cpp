@@ -8,8 +8,8 @@
 #include <cstdio>
 
 #include "base/watcher_thread.hpp"
-#include "checkpoint/last_flush.hpp"
 #include "failure.hpp"
+#include "landfall/last_flush.hpp"
 #include "own_calls.hpp"
 #include "progress.hpp"
 #include "settings/settings.hpp"

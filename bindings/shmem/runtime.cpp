@@ -22,7 +22,7 @@
 #include "base/clock.hpp"
 #include "base/program_threads.hpp"
 #include "base/quiet_thread.hpp"
-#include "checkpoint/last_flush.hpp"
+#include "landfall/last_flush.hpp"
 #include "mpi_at_exit.hpp"
 
 namespace landfall::shmem {

@@ -1,4 +1,4 @@
-#include "checkpoint/last_flush.hpp"
+#include "landfall/last_flush.hpp"
 
 #include <stdio_ext.h>
 
