@@ -82,6 +82,13 @@ class Errors(FailingDiskTest):
             self.mend(f"stale_on_{node}")
             shutil.rmtree(self.dir)
 
+    def test_what_the_file_system_has_left_of_a_deleted_file_keeps_no_folder(self):
+        self.run_saver("--nodes 1", saves(1) + "unfinished")
+        for name in ".fuse_hidden0000002a00000001", ".nfs00000000000a3f2c00000001":
+            (self.newest() / name).touch()
+        self.assertNotIn("stays on disk", self.run_saver("--nodes 1", saves(2, 3, 4)))
+        self.assertEqual(list(self.dir.glob("*/tmp-*")), [])
+
     def test_a_listing_from_a_cache_hides_no_checkpoint(self):
         self.touch("cached")
         self.assertEqual(self.run_saver("--nodes 2", saves(1, 2, 3)).count("the disk has it"), 6)

@@ -53,9 +53,15 @@ bool is_discarded(const std::string& name) {
   return is_discarded_checkpoint(name) || matches(name, "tmp-claim-#####+(#)") || is_probe(name);
 }
 
+/// FUSE and NFS only rename a file that is deleted while it is open, and may then lose track of it.
+bool is_deleted(const std::string& name) {
+  return matches(name, ".@(fuse_hidden|nfs)%%%%%%%%%%%%%%%+(%)");
+}
+
 bool belongs_to_checkpoint(const std::string& name) {
   return matches(name, "part-+(#)") || name == kRecordFile || name == kWasWholeFile ||
-         name == kPassedOverFile || name == kAbandonedFile || is_draft(name) || is_probe(name);
+         name == kPassedOverFile || name == kAbandonedFile || is_draft(name) || is_probe(name) ||
+         is_deleted(name);
 }
 
 bool has_draft_of(const std::string& file, const std::vector<std::string>& names) {
