@@ -12,7 +12,7 @@ Only the chosen one was built. Each other row names what the option would answer
 
 | Option | Verdict |
 |---|---|
-| Infer more: the environment, a here-document | Each [has a working script](bugs/next-member-takes-checkpoint.md) that it would refuse. [Added later](#variables-and-input) all the same. |
+| Infer more: the environment, a here-document | Each [has a working script](bugs/next-member-takes-checkpoint.md) that it would refuse. |
 | Every job that checkpoints must have a name | Sound, but it breaks every released program with one job, which is nearly all of them. |
 | The name alone, and no name is a name like any other | The smallest. But an unnamed member 1 finishes, a fault comes before member 2 checkpoints, and member 2 gets member 1's state. 0.4.1 refused that. |
 | The name decides. For no name, what the launcher sees must also be equal. | Chosen. |
@@ -78,39 +78,38 @@ A rank removes its mark before it runs the member again, or a kill could leave a
 A refused restore or checkpoint used every restart and a spare, and the launcher said only "exited with status 1". It now prints the refusal, and does not restart if a
 rank exits or aborts before any job has joined or checkpointed since. A crash still restarts, since the program may have handled the refusal.
 
-## Variables and input
+## What no rule can prevent
+
+Two jobs have one name, or none and the same command line, program, folder and input file. The first is interrupted before the
+second has asked for anything, and the script then skips it.
 
 ```sh
 for m in 1 2; do [ -e began$m ] && continue; touch began$m; MEMBER=$m ./model; done   # S
 LOG=log.$LANDFALL_RESTARTS ./model                                                    # T
 ```
 
-In both scripts the second attempt has one process that differs from the first in one variable. Any rule answers both alike.
-We first concluded that no fix was possible, since T must get its checkpoint. A second look (by a model) found two faults in that:
+In both scripts the first attempt has one process, which checkpoints and is killed. In both, the second attempt has one process
+that differs from it in one variable, asks for a restore, and runs to its end. T must get the checkpoint, since it is a plain
+script with one job. S must not. All that the library can observe is the same, at the restore and afterwards, so any rule answers
+both alike. The variable may as well be a file's contents, or nothing at all. Only refusing T, which is the second option above,
+would close it.
 
-- T may also get an error. The promise allows it, and `./model log.$LANDFALL_RESTARTS` always got one. So it was a choice, and we had chosen the wrong answer over the error.
-- We had held that S fails on every run without a fault, so that nobody would keep it. A worker that takes one member from a queue in each run does not.
+With a third member, S fails there, since two jobs then checkpoint in one attempt. And S fails on every run in which its first
+member is not interrupted. The manual states the misuse.
 
-So the launcher now compares variables and the input's bytes, as it does command lines. T needs a name. It learns that only at its restart,
-and without a folder it then loses its checkpoint. To refuse it at its first checkpoint, we would have to refuse every script that sets a variable, such as `OMP_NUM_THREADS`.
+## Comparing variables: built, and taken out
 
-| Rejected | Why |
-|---|---|
-| Let a value differ where it holds the number of restarts | Members are numbered from 0 too. |
-| Refuse only if the arrays also differ before the restore | Members that differ in a parameter begin alike, and many programs fill their arrays only if there is no checkpoint. |
-| Compare variables between runs, on disk | Each allocation has others, and a shift's own script often sets where it stops. |
+A second look (by a model) found two gaps in that argument. T may lawfully get an error, as `./model log.$LANDFALL_RESTARTS` does. And one
+kind of S passes without a fault: a worker that takes one member from a queue in each run.
 
-## What no rule can prevent
+So we let the launcher compare each rank's starting variables, and the bytes of its input. S was then refused, and told which variable differed. But:
 
-Two jobs have one name, or have none and are started alike. The first is interrupted before the second has asked for anything, and the script then skips it.
+- So was every sound script with `$(date)`, `mktemp`, a flag for resuming or the attempt's number in a variable or a here-document.
+- Such a job learnt of it only at its first fault, and without a folder it then lost its checkpoint. To refuse it at its start, we would have to refuse every script that sets a variable.
+- Two of our own tests of sound programs failed: one that numbers its ranks anew, and one that runs under debugging tools.
 
-```sh
-for m in 1 2; do [ -e began$m ] && continue; touch began$m; echo $m > member; ./model; done   # S
-./model                                                                                       # T
-```
-
-Let T's model rewrite a file called `member` as it runs. The two second attempts then have the same calls, variables, input and files. T is a plain job that
-writes output, so to refuse it is to demand a name of every job. With one name for two members, even that would not help.
+That harms more runs than the bug does, which needs a script that breaks the manual. Narrower rules would only guess: members are numbered from 0 like attempts, and those that differ in a parameter begin with equal arrays.
+So S can be refused, but not without refusing T.
 
 ## The name
 

@@ -1,16 +1,13 @@
-# A member with another variable restored the checkpoint of one that was skipped
+# A member without a name of its own restores the checkpoint of one that was skipped
+
+**Open.** [No rule can prevent it](../job-names.md#what-no-rule-can-prevent), short of refusing sound jobs.
 
 **Found by** a model that read the manual, which stated it as a limit.
 
-**How it showed.** Two members differed only in a variable, or in the bytes of their input. The first was killed, and the script skipped it after the restart. The second got its state, with status 0.
-With one name for both, a fault between the two was enough.
+**How it shows.** Two members differ only in a variable. The first is killed, and the script skips it after the restart. The second gets its state, with status 0.
 
-**Cause.** The launcher compared neither, though the disk compared the input.
+**Cause.** To the launcher, that looks the same as a restart of the first.
 
-**Fix.** It compares both, and names the variable. It does so too if the restart needs the disk. [The proof that no fix is possible was wrong.](../job-names.md#variables-and-input)
+**Tried and undone.** [Comparing variables and input](../job-names.md#comparing-variables-built-and-taken-out) refused this script, but made sound ones lose their checkpoints.
 
-**Cost.** A job whose script changes a variable or its input between attempts gets `mismatch` at its restart, unless it has a name and has not finished.
-
-**What is left.** [Members that are started alike.](member-that-looks-the-same-takes-checkpoint.md)
-
-**Test.** `restart.members`.
+**Test.** The expected failure `known.unnamed-member-takes-skipped-ones-checkpoint`.

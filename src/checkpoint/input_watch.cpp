@@ -11,12 +11,10 @@
 #include <sys/syscall.h>
 
 #include <array>
-#include <limits>
 #include <mutex>
 #include <optional>
 
 #include "base/fd.hpp"
-#include "bootstrap/fields.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "checkpoint/disk/format.hpp"
 #include "settings/settings.hpp"
@@ -50,16 +48,15 @@ bool is_empty_and_ended() {
   return ::poll(&input, 1, 0) == 1 && input.revents == POLLHUP;
 }
 
-std::optional<std::uint64_t> hash_file(off_t most = std::numeric_limits<off_t>::max()) {
+std::optional<std::uint64_t> hash_file() {
   std::vector<std::byte> chunk(std::size_t{1} << 18);
   std::uint64_t hash = 0;
-  for (off_t at = 0; at < most;) {
+  for (off_t at = 0;;) {
     const ssize_t count = TEMP_FAILURE_RETRY(::pread(STDIN_FILENO, chunk.data(), chunk.size(), at));
     if (count <= 0) return count == 0 || errno == EBADF ? std::optional(hash) : std::nullopt;
     hash = disk::checksum_of(std::span(chunk).first(count), hash);
     at += count;
   }
-  return hash;
 }
 
 /// Nothing for a socket that holds any, since its later bytes would come unnoticed.
@@ -78,16 +75,6 @@ std::optional<std::uint64_t> hash_waiting_bytes() {
     return std::nullopt;
   return disk::checksum_of(bytes);
 }
-
-std::optional<std::uint64_t> hash_ended_pipe() noexcept {
-  pollfd input{STDIN_FILENO, 0, 0};
-  const bool is_whole = environment_value(kRestartsVariable) && input_type() == S_IFIFO &&
-                        ::poll(&input, 1, 0) == 1 && precedes_main();
-  return is_whole ? hash_waiting_bytes() : std::nullopt;
-}
-
-/// Before the watch below begins, which would take this look for a read.
-const std::optional<std::uint64_t> kEndedPipe = hash_ended_pipe();
 
 /// Remembers whether the input has ever held a byte, even one that was read at once.
 class ArrivalLatch {
@@ -196,15 +183,6 @@ std::uint64_t hash_standard_input() {
 bool has_read_unknown_input() { return stream.is_stream() && !stream.hash(); }
 
 bool has_read_stream() { return stream.is_stream() && stream.has_been_read(); }
-
-std::string describe_whole_input() {
-  constexpr off_t kMostBytes = 16 << 20;  // Every rank may have the file, and each join reads it.
-  const bool is_file = input_type() == S_IFREG;
-  const std::optional<std::uint64_t> hash = is_file ? hash_file(kMostBytes) : kEndedPipe;
-  if (!hash) return "";
-  return pack(
-      {std::to_string(is_file ? input_status().st_ino : stream.pipe()), std::to_string(*hash)});
-}
 
 std::uint64_t input_pipe() { return stream.pipe(); }
 

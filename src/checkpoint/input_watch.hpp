@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 
 // A job without a name is also known by its standard input, which mpirun, srun and --hosts pass on
 // through a pipe. These calls look at the input of the launcher's rank 0, and take nothing from it.
@@ -17,10 +16,6 @@ bool has_read_unknown_input();
 
 /// Whether it may have read anything from a pipe or socket.
 bool has_read_stream();
-
-/// On any rank. The inode and a hash, packed, of a file or of a pipe whose writers had ended before
-/// the program began, as a here-document's have. Otherwise nothing, since that would be a race.
-std::string describe_whole_input();
 
 /// The inode of the pipe that the process began with, or 0.
 std::uint64_t input_pipe();

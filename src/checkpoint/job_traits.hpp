@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <iterator>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,23 +20,9 @@ struct JobTraits {
   Marks folder{};
   Marks input_file{};
   Marks input{};
-  /// A hash of each one's value, by name. Only a launcher has them, since each allocation has
-  /// others.
-  std::map<std::string, std::string> variables{};
 };
 
-enum class Trait { program, commands, folder, input_file, input, variable };
-
-/// The name of one that only one of the jobs has, or that has another value.
-inline std::optional<std::string> find_other_variable(const JobTraits& maker,
-                                                      const JobTraits& asker) {
-  if (maker.variables.empty()) return std::nullopt;
-  std::vector<std::pair<std::string, std::string>> others;
-  std::set_symmetric_difference(maker.variables.begin(), maker.variables.end(),
-                                asker.variables.begin(), asker.variables.end(),
-                                std::back_inserter(others));
-  return others.empty() ? std::nullopt : std::optional(others.back().first);
-}
+enum class Trait { program, commands, folder, input_file, input };
 
 /// What keeps `asker` from the checkpoint of `maker`. If `name_decides`, the user has said that
 /// they are one job. Otherwise they must be alike in all that members of an ensemble differ in.
@@ -54,7 +38,6 @@ inline std::optional<Trait> find_difference(const JobTraits& maker, const JobTra
   if (differs(&JobTraits::folder)) return Trait::folder;
   if (differs(&JobTraits::input_file)) return Trait::input_file;
   if (differs(&JobTraits::input)) return Trait::input;
-  if (find_other_variable(maker, asker)) return Trait::variable;
   return std::nullopt;
 }
 

@@ -20,7 +20,6 @@
 #include "bootstrap/launcher_link.hpp"
 #include "checkpoint/flush_output.hpp"
 #include "checkpoint/input_watch.hpp"
-#include "checkpoint/start_variables.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -130,10 +129,8 @@ Registration::Registration(const Bootstrap& bootstrap)
     return;
   }
   has_all_ranks_ = bootstrap.size() == ranks_;
-  if (can_restart_) {
-    surroundings_ = pack({describe_program(), describe_folder(), describe_file(find_input_file()),
-                          describe_whole_input(), describe_start_variables()});
-  }
+  if (can_restart_)
+    surroundings_ = pack({describe_program(), describe_folder(), describe_file(find_input_file())});
   tell(kJobFormsRequest, {});
 }
 

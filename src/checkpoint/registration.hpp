@@ -36,8 +36,7 @@ class Registration {
   /// What the Job's checkpoints belong to. Empty unless the user has given one.
   const std::string& name() const { return name_; }
   void set_name(std::string name) { name_ = std::move(name); }
-  /// What members of an ensemble often differ in, packed: the program, the folder, any input file,
-  /// the input's bytes, and the variables.
+  /// What members of an ensemble often differ in, packed: the program, the folder, any input file.
   const std::string& surroundings() const { return surroundings_; }
 
   /// Whether `landfall run` has started this rank.

@@ -201,8 +201,6 @@ add_restart_tests(domains DottedNames)
 add_restart_tests(owners UnwatchedInputs)
 set_tests_properties(restart.domains.DottedNames restart.owners.UnwatchedInputs
                      PROPERTIES LABELS no-sanitizer)
-add_restart_tests(members Variables Inputs LostMemory)
-set_tests_properties(restart.members.LostMemory PROPERTIES LABELS no-sanitizer)
 add_restart_tests(disk_writers LostWriters)
 foreach(test room.Removals room.Errors writers.Waits writers.Sharing)
   string(REPLACE . ";" file_and_class disk_${test})

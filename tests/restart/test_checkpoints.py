@@ -133,8 +133,7 @@ class OwnBootstraps(LaunchTest):
         self.assertIn("survived", self.succeeds(job))
 
     def test_ranks_may_be_numbered_otherwise_in_each_attempt(self):
-        script = ("export LANDFALL_JOB=sea; "  # Its variable changes.
-                  f"OWN_BOOTSTRAP=$((LANDFALL_RESTARTS % 2 * 3 + 4)) exec {SAVER} restore#1 "
+        script = (f"OWN_BOOTSTRAP=$((LANDFALL_RESTARTS % 2 * 3 + 4)) exec {SAVER} restore#1 "
                   "restore#2 save=7#0 barrier raise=9@1#0 raise=9@2#1 barrier")
         jobs = [self.launch_node(node, "--nodes 3 --ranks-per-node 3 --max-restarts 2",
                                  "sh", "-c", script) for node in range(3)]

@@ -69,21 +69,11 @@ InputMark mark_of(const InputDigest& input) {
 
 InputDigest digest_in(const InputMark& mark) { return {mark[0] / 2, mark[0] % 2 == 1, mark[1]}; }
 
-JobTraits traits_in(const std::string& surroundings, std::uint64_t fed_pipe) {
+JobTraits traits_in(const std::string& surroundings) {
   const Fields fields = unpack(surroundings);
-  if (fields.size() != 5) return {};
-  JobTraits traits{
+  if (fields.size() != 3) return {};
+  return {
       .program = unpack(fields[0]), .folder = unpack(fields[1]), .input_file = unpack(fields[2])};
-  // StandardInput checks the launcher's own input, which may grow.
-  struct stat own {};
-  ::fstat(STDIN_FILENO, &own);
-  const Fields input = unpack(fields[3]);
-  if (input.size() == 2 && number_in(input[0]) != own.st_ino && number_in(input[0]) != fed_pipe)
-    traits.input = {input[1]};
-  const Fields variables = unpack(fields[4]);
-  for (std::size_t at = 1; at < variables.size(); at += 2)
-    traits.variables[variables[at - 1]] = variables[at];
-  return traits;
 }
 
 }  // namespace
@@ -303,7 +293,6 @@ void CheckpointService::store(int rank, const Fields& request) {
   checkpoint.has_folder = names_with_folders_.contains(checkpoint.owner.name);
   ledger_.store(rank, checkpoint, std::move(deposit));
   surroundings_[checkpoint.origin()][rank] = request[5];
-  if (checkpoint.owner.name.empty()) last_unnamed_[rank] = request[5];
   stored_input_ =
       std::max(stored_input_, digest_in({number_in(request[6]), number_in(request[7])}));
   jobs_with_checkpoints_.insert(request[2]);
@@ -328,9 +317,8 @@ Ownership::Verdict CheckpointService::judge_fetch(int rank, const Fields& reques
                                    base_.step)};
   }
   // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
-  const std::string& maker = (base_.exists() ? surroundings_[base_.origin()] : last_unnamed_)[rank];
-  const std::uint64_t pipe = input_.state().pipe;
-  const Ownership::Pair ranks{traits_in(maker, pipe), traits_in(request[4], pipe)};
+  const Ownership::Pair ranks{traits_in(surroundings_[base_.origin()][rank]),
+                              traits_in(request[4])};
   return ownership_.judge(number_in(request[2]), request[3], ranks, ledger_.stored());
 }
 

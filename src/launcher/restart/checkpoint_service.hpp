@@ -105,8 +105,6 @@ class CheckpointService {
   std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.
   /// Of the ranks that stored each checkpoint here, by its origin and by rank.
   std::map<CheckpointId, std::map<int, std::string>> surroundings_;
-  /// The same for the last job without a name. They outlast the loss of its checkpoint.
-  std::map<int, std::string> last_unnamed_;
   std::map<int, Deposit> arriving_;  ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
   std::set<std::weak_ptr<const Fd>, std::owner_less<>> in_use_;  ///< Of a finished Job.

@@ -15,11 +15,6 @@ std::string name_job(const std::string& name) {
   return name.empty() ? "a job with no name" : fmt::format("job '{}'", name);
 }
 
-std::string blame_variable(const Ownership::Pair& ranks) {
-  const auto name = find_other_variable(ranks.maker, ranks.asker);
-  return name ? fmt::format("a job with another value of the variable {:.64} made it", *name) : "";
-}
-
 }  // namespace
 
 Ownership::Ownership(Checkpoint base) : base_(std::move(base)), names_(base_.names) {}
@@ -58,19 +53,14 @@ Ownership::Verdict Ownership::judge(std::uint64_t job, const std::string& name, 
     return {.refusal = name.empty() ? "" : claim(job, name, last).value_or("")};
   }
   if (!base_.names.contains(hash_text(name))) return {};
-  if (!base_.exists()) {
-    // The disk compares all else.
-    const std::string doubt = name.empty() ? blame_variable(ranks) : "";
-    if (doubt.empty()) return {.is_lost = true};
-    return {.refusal = fmt::format("cannot have the checkpoint on disk: {}. {}", doubt, kAdvice)};
-  }
+  if (!base_.exists()) return {.is_lost = true};
   if (name != base_.owner.name || base_is_replaced_) {
     return {.refusal = fmt::format(
                 "cannot have the checkpoint of {}: that of {} has replaced it. Let the script skip "
                 "the jobs that have finished",
                 name_job(name), name_job((base_is_replaced_ ? last : base_).owner.name))};
   }
-  if (const std::string doubt = find_doubt(job, std::move(ranks)); !doubt.empty()) {
+  if (const char* doubt = find_doubt(job, std::move(ranks))) {
     refused_.try_emplace(find(job).command, job);
     return {.refusal = fmt::format("cannot have the checkpoint of step {}: {}. {}", base_.step,
                                    doubt, kAdvice)};
@@ -79,7 +69,7 @@ Ownership::Verdict Ownership::judge(std::uint64_t job, const std::string& name, 
   return {.is_granted = true};
 }
 
-std::string Ownership::find_doubt(std::uint64_t job, Pair ranks) const {
+const char* Ownership::find_doubt(std::uint64_t job, Pair ranks) const {
   const Owner& asker = find(job);
   const Sequel& sequel = base_.sequel;
   if (sequel.is_shared) return "two jobs have checkpointed under one name, or none";
@@ -90,10 +80,8 @@ std::string Ownership::find_doubt(std::uint64_t job, Pair ranks) const {
   const auto trait = find_difference(ranks.maker, ranks.asker, is_named && !sequel.has_left);
   if (trait == Trait::program) return "another program made it";
   if (trait == Trait::commands) return "a job with another command line made it";
-  if (trait == Trait::input) return "a job with other standard input made it";
-  if (trait == Trait::variable) return blame_variable(ranks);
   if (trait) return "a job with another folder or input file made it";
-  if (is_named) return "";
+  if (is_named) return nullptr;
   // If an earlier Job was skipped, the one that was refused may have been the owner.
   const auto refused = refused_.find(asker.command);
   if (!asker.is_like(base_.owner) || (refused != refused_.end() && refused->second != job)) {
@@ -103,7 +91,7 @@ std::string Ownership::find_doubt(std::uint64_t job, Pair ranks) const {
   if (sequel.has_left && (sequel.is_passed || !sequel.has_ended)) {
     return "its job has finished, and this may be the next one";
   }
-  return "";
+  return nullptr;
 }
 
 Checkpoint Ownership::describe(const CheckpointId& id, std::uint64_t step) const {

@@ -51,8 +51,8 @@ class Ownership {
 
  private:
   const Owner& find(std::uint64_t job) const;
-  /// Why `job` may not be the one that made the base, though it has that name. Empty if it is.
-  std::string find_doubt(std::uint64_t job, Pair ranks) const;
+  /// Why `job` may not be the one that made the base, though it has that name.
+  const char* find_doubt(std::uint64_t job, Pair ranks) const;
 
   Checkpoint base_;
   bool base_is_replaced_ = false;
