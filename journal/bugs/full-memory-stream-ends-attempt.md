@@ -4,8 +4,8 @@
 
 **How it showed.** A program had printed a label into too short an array, on purpose. Its checkpoint failed with "cannot flush a stream".
 
-**Cause.** Every C stream was flushed, though this kind holds no output.
+**Cause.** Every failed flush of a C stream counted as lost output.
 
-**Fix.** It is left alone. It is known by the function that writes it, since a stream from `fopencookie` has no descriptor either, and may lead to a file.
+**Fix.** Its failure is ignored. The first fix did not flush it at all, and so left its text out of a saved array. It is known by the function that writes it, since a stream from `fopencookie` has no descriptor either, and may lead to a file.
 
 **Test.** `restart.dropped.Cxx`.

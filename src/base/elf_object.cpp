@@ -65,6 +65,11 @@ const ElfObject::Symbol* ElfObject::definition(std::string_view name) const {
   return nullptr;
 }
 
+bool ElfObject::is_for_calls(const std::uintptr_t& word) const {
+  return std::ranges::count(relocations_[1], reinterpret_cast<std::uintptr_t>(&word) - base_,
+                            &Elf64_Rela::r_offset) > 0;
+}
+
 void ElfObject::overwrite(const std::uintptr_t& word, std::uintptr_t value) const {
   const std::uintptr_t page = page_of(reinterpret_cast<std::uintptr_t>(&word));
   const Elf64_Word flags = segment_around(&word, PT_LOAD)->p_flags;

@@ -49,6 +49,9 @@ class ElfObject {
     }
   }
 
+  /// Whether only calls go through that word. Another import may be a variable of the object's.
+  bool is_for_calls(const std::uintptr_t& word) const;
+
   /// Changes a word of the object, even a read-only one, unless the system forbids that.
   void overwrite(const std::uintptr_t& word, std::uintptr_t value) const;
 

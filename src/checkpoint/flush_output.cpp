@@ -131,16 +131,18 @@ CookieStream sample_memory_stream() {
 }
 
 void flush_c_streams(Losses& losses) {
-  // One from fmemopen holds no output, and may be too short on purpose. No call tells it from one
-  // from fopencookie, which may hold some.
+  // One from fmemopen may be too short on purpose. No call tells it from one
+  // from fopencookie, whose failure is a loss.
   static const CookieStream in_memory = sample_memory_stream();
   // fflush(nullptr) locks input streams too, and so waits for a thread that is blocked in fgets.
   _IO_list_lock();
   const ScopeExit unlocks(_IO_list_unlock);
   for (FILE* stream = _IO_iter_begin(); stream != nullptr; stream = _IO_iter_next(stream)) {
     if (read_behind<const void*>(stream) == in_memory.methods &&
-        read_behind<CookieStream>(stream).functions.write == in_memory.functions.write)
+        read_behind<CookieStream>(stream).functions.write == in_memory.functions.write) {
+      if (::__fpending(stream) != 0) std::fflush(stream);
       continue;
+    }
     errno = 0;
     if (::__fpending(stream) != 0 && std::fflush(stream) != 0) {
       const int error = errno != 0 ? errno : EIO;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <climits>
+#include <cstdio>
 #include <filesystem>
 
 #include "base/elf_object.hpp"
@@ -32,11 +33,12 @@ using FailedWrites = std::array<FailedWrite, 8>;
 
 FailedWrites of_libgfortran;
 FailedWrites of_mixed_objects;
+std::atomic<bool> has_more;  ///< Than `of_libgfortran` holds.
 
 void note_failure(FailedWrites& failures, int descriptor, int error) {
   struct stat file {};
   if (error == EINTR || error == EBADF || descriptor == STDERR_FILENO ||
-      ::fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode))
+      ::fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode) || file.st_nlink == 0)
     return;
   for (FailedWrite& each : failures) {
     auto state = FailedWrite::State::unused;
@@ -54,6 +56,7 @@ void note_failure(FailedWrites& failures, int descriptor, int error) {
     each.state = FailedWrite::State::filled;
     return;
   }
+  if (&failures == &of_libgfortran) has_more = true;
 }
 
 template <FailedWrites& Record>
@@ -66,6 +69,22 @@ ssize_t watched_write(int descriptor, const void* bytes, std::size_t count) {
   return result;
 }
 
+/// A name that is gone proves nothing, since the file may have been renamed.
+template <auto Delete>
+int watched_deletion(const char* path) {
+  struct stat file {};
+  const bool is_last_name = ::lstat(path, &file) == 0 && file.st_nlink == 1;
+  const int result = Delete(path);
+  if (result != 0 || !is_last_name) return result;
+  for (FailedWrites* failures : {&of_libgfortran, &of_mixed_objects}) {
+    for (FailedWrite& each : *failures) {
+      if (each.state == FailedWrite::State::filled && each.is_of(file))
+        each.state = FailedWrite::State::unused;
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 void watch_writes(const FortranImage& image) {
@@ -75,21 +94,29 @@ void watch_writes(const FortranImage& image) {
       is_alone ? &watched_write<of_libgfortran> : &watched_write<of_mixed_objects>);
   const ElfObject object(image.object);
   object.for_each_import([&](const std::uintptr_t& word, std::string_view name, bool /*is_weak*/) {
-    if (name == "write" && word != watcher) object.overwrite(word, watcher);
+    const auto divert = [&](auto* from, std::uintptr_t to) {
+      if (word != to &&
+          (word == reinterpret_cast<std::uintptr_t>(from) || object.is_for_calls(word)))
+        object.overwrite(word, to);
+    };
+    if (name == "write") divert(&::write, watcher);
+    if (name == "unlink")
+      divert(&::unlink, reinterpret_cast<std::uintptr_t>(&watched_deletion<::unlink>));
+    if (name == "remove")
+      divert(&::remove, reinterpret_cast<std::uintptr_t>(&watched_deletion<::remove>));
   });
 }
 
 std::optional<std::string> take_failed_write(std::span<const WrittenUnit> units) {
   std::optional<std::string> loss;
+  if (has_more.exchange(false)) loss = "cannot flush Fortran's files: an earlier write has failed";
   for (FailedWrites* failures : {&of_libgfortran, &of_mixed_objects}) {
     for (FailedWrite& each : *failures) {
       if (each.state != FailedWrite::State::filled) continue;
       const auto has_it = [&](const WrittenUnit& unit) {
         return unit.device == each.device && unit.inode == each.inode;
       };
-      struct stat file {};
-      if (::stat(each.path.data(), &file) == 0 && each.is_of(file) &&
-          (failures == &of_libgfortran || std::ranges::any_of(units, has_it))) {
+      if (failures == &of_libgfortran || std::ranges::any_of(units, has_it)) {
         loss = fmt::format("cannot flush {}: an earlier write has failed ({})", each.path.data(),
                            std::generic_category().message(each.error));
       }

@@ -190,7 +190,7 @@ void WriterLine::handle(Fields message, Fd attached) {
       // A later writer resumes the job, and must not take the folder as a new job would.
       asked->packets[0].first.at(2) = "1";
       if (backup_) backup_->post({asked->topic, 0, asked->packets});
-    } else {
+    } else if (asked->topic != disk::kOpen || kind != disk::kFailed) {  // That error may pass.
       letters_.erase(asked);
     }
   }

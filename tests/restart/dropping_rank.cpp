@@ -50,7 +50,7 @@ int main(int /*count*/, char** words) try {
   if (how == "progress") lose_progress();
   if (how == "memory") std::fputs("cut short", ::fmemopen(label.data(), label.size(), "w"));
   job.checkpoint(2, state);
-  return 0;
+  return how == "memory" && label[0] != 'c' ? 1 : 0;
 } catch (const std::exception& error) {
   std::puts(error.what());
   return 1;

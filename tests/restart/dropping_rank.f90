@@ -46,7 +46,8 @@ program dropping_rank
       do record = 1, 100000
         write (unit) record
       end do
-      if (how == "closed") close (unit)
+      if (how == "closed" .or. how == "renamed") close (unit)
+      if (how == "renamed") call execute_command_line("mv series whole")
       if (how == "deleted") close (unit, status="delete")
       record = saved()
     end if

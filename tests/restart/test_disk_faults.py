@@ -125,6 +125,16 @@ class Claims(FailingDiskTest):
                           "sh", "-c", script)
         self.assertRegex(self.succeeds(job), "(?s)Input/output error.*restored 1 whole")
 
+    def test_after_one_in_the_first_checkpoint_a_later_writer_still_gets_the_folder(self):
+        self.run_saver("--nodes 1", "save=1 unfinished")
+        self.touch("unopenable")
+        job = self.saver("--nodes 1", "save=2 await_file=go save=3 wait_for_disk")
+        job.await_text("saved 2")
+        kill_writers(self)
+        self.mend("unopenable")
+        self.touch("go")
+        self.assertIn("the disk has it", self.succeeds(job))
+
 
 def hash_of(*values):
     """As in base/hash.hpp."""

@@ -24,7 +24,7 @@ class Cxx(DroppingTest):
 class Fortran(DroppingTest):
     def test_what_libgfortran_could_not_write_ends_the_attempt(self):
         for linking, how in (("shared", "open"), ("shared", "closed"), ("shared", "within"),
-                             ("static", "open"), ("static", "within")):
+                             ("shared", "renamed"), ("static", "open"), ("static", "within")):
             with self.subTest(linking=linking, how=how):
                 (self.folder / "series").unlink(missing_ok=True)
                 self.assertRegex(self.run_rank(f"{linking}_dropping_rank", how),

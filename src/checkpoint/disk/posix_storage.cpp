@@ -166,7 +166,7 @@ void PosixStorage::overwrite(const Path& file, Bytes bytes) {
 
 void PosixStorage::drop_cached_listing(const Path& folder) {
   struct stat status {};
-  if (::stat(folder.c_str(), &status) != 0) return;
+  if (::stat(folder.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return;
   if (struct statfs system{}; status.st_dev != listed_device_) {
     if (::statfs(folder.c_str(), &system) != 0) return;
     listed_device_ = status.st_dev;
