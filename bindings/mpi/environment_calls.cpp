@@ -3,6 +3,7 @@
 #include "failure.hpp"
 #include "interpose.hpp"
 #include "runtime.hpp"
+#include "teams.hpp"
 
 namespace landfall::mpi {
 namespace {
@@ -35,6 +36,8 @@ int init(Arguments... arguments) {
 int finalize() {
   note_finalizing();
   const int status = call_mpi<"MPI_Finalize">();
+  // A session may outlive this call.
+  if (status == MPI_SUCCESS && !Teams::has_had_session()) detail::note_mpi_finalized();
   return stop_status != MPI_SUCCESS ? stop_status : status;
 }
 

@@ -191,6 +191,8 @@ void Teams::agree_on_name(MPI_Comm made, bool may_be_of_session) {
   attach(made, std::make_shared<Entry>(proposal[0], static_cast<Kind>(proposal[1])));
 }
 
+bool Teams::has_had_session() { return has_session; }
+
 void Teams::note_session() { has_session = true; }
 
 int Teams::while_duplicating(MPI_Comm parent, const std::function<int()>& duplicate) {

@@ -108,6 +108,7 @@ class Teams {
 
   /// The program opens a session, perhaps before MPI_Init.
   static void note_session();
+  static bool has_had_session();
 
   /// Runs MPI's `duplicate`, which names the copy even if it does not block.
   static int while_duplicating(MPI_Comm parent, const std::function<int()>& duplicate);

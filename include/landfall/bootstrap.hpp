@@ -33,6 +33,8 @@ LANDFALL_API void count_in_exit_status(const Error& error) noexcept;
 /// For OpenSHMEM. Until this rank calls leave, a thread of its own ends it after a failure, even
 /// within MPI, and its Bootstrap says whether that was one.
 LANDFALL_API void promise_own_ending();
+/// For the preload. MPICH 5 tells the launcher of MPI_Finalize only at exit.
+LANDFALL_API void note_mpi_finalized() noexcept;
 }  // namespace detail
 
 /// How ranks find each other before the job exists. Job() picks one for the launcher that it finds;

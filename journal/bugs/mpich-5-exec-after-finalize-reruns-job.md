@@ -1,6 +1,6 @@
 # Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again
 
-**Open.**
+**Open without the preload.** That now tells the launcher itself, unless the program has opened a session.
 
 **Found by** an independent tester (a model).
 
@@ -8,6 +8,10 @@
 
 **Cause.** The launcher takes PMI's `finalize` for `MPI_Finalize`, and MPICH 5 sends that only at `exit`.
 
-**Tried.** `MPIR_CVAR_FINALIZE_ATEXIT` does not change that.
+**Tried.** `MPIR_CVAR_FINALIZE_ATEXIT` does not change that. Nor can the launcher read it from other requests. Over UCX, MPICH 5.0.2 makes one barrier in `MPI_Finalize`, like the one that may end `MPI_Init`.
+Over OFI it sends nothing at all, so a rank that has finalized and one that has not look the same.
 
-**Test.** None, since CI lacks MPICH 5.
+**Not chosen.** To accept every exit with 0, since the others would wait without end for a rank that exits early. To report from a callback on `MPI_COMM_SELF`,
+since that runs as `MPI_Finalize` begins, and a rank that then waited in it for a lost machine would not be watched.
+
+**Test.** `restart.mpi_endings.LateFinalize`, and `known.mpich-5-exec-after-finalize-reruns-job` for what is open. Both hold back the request of MPICH 4.

@@ -1,6 +1,6 @@
 # Under MPICH 5, a rank is ended in its output after `MPI_Finalize`
 
-**Open in part.** The job [now restarts](crash-before-mpi-finalize-forfeits-checkpoint.md). Without `--max-restarts` the output stays cut.
+**Open without the preload,** which tells the launcher itself. Otherwise the job [restarts](crash-before-mpi-finalize-forfeits-checkpoint.md). Without `--max-restarts` the output stays cut.
 
 **Found by** an independent tester (a model).
 
@@ -8,4 +8,4 @@
 
 **Cause.** To the launcher, [the rank is still within MPI](mpich-5-exec-after-finalize-reruns-job.md).
 
-**Test.** None, since CI lacks MPICH 5.
+**Test.** `restart.mpi_endings.LateFinalize`, and `known.mpich-5-rank-is-killed-after-mpi-finalize` for what is open.

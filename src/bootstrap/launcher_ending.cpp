@@ -36,6 +36,12 @@ void detail::count_in_exit_status(const Error& error) noexcept try {
 
 void detail::promise_own_ending() { tell_launcher(kEndsItselfRequest); }
 
+void detail::note_mpi_finalized() noexcept try {
+  tell_launcher(kMpiFinalizeRequest);
+} catch (const std::bad_alloc&) {
+  // MPI itself says so later.
+}
+
 bool launcher_has_told_to_end() {
   const auto link = find_link();
   return link && AnswerBoard(link->board).tells_to_end();

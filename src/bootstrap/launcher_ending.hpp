@@ -19,6 +19,8 @@ inline constexpr const char* kExitsWellRequest = "exits well";
 inline constexpr const char* kHasFinishedRequest = "has finished";
 /// Fields: kind, rank, the error that has ended a Job with a Bootstrap of the program's own.
 inline constexpr const char* kOwnReportRequest = "own report";
+/// Fields: kind, rank. It is at the end of MPI_Finalize. landfall-pmi sends this too.
+inline constexpr const char* kMpiFinalizeRequest = "mpi finalize";
 /// Fields: kind, rank. As in detail::promise_own_ending.
 inline constexpr const char* kEndsItselfRequest = "ends itself";
 

@@ -23,3 +23,16 @@ foreach(test attempts.CutRanks attempts.WokenRanks attempts.Inputs attempts.OneM
                PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart)
 endforeach()
 set_tests_properties(restart.leavers.Sleepers PROPERTIES LABELS no-sanitizer)
+
+pkg_check_modules(LATE_MPICH IMPORTED_TARGET mpich)
+if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
+  add_executable(late_finalize late_finalize.c)
+  target_compile_definitions(late_finalize PRIVATE _GNU_SOURCE)
+  target_link_libraries(late_finalize PRIVATE PkgConfig::LATE_MPICH)
+  set_target_properties(late_finalize PROPERTIES C_VISIBILITY_PRESET default)
+  add_restart_tests(mpi_endings LateFinalize LostHosts)
+  set_tests_properties(restart.mpi_endings.LateFinalize restart.mpi_endings.LostHosts
+                       PROPERTIES LABELS no-sanitizer PROCESSORS 2)
+  set_property(TEST restart.mpi_endings.LateFinalize APPEND PROPERTY ENVIRONMENT
+               MPI_PRELOAD=$<TARGET_FILE:landfall_mpi>)
+endif()

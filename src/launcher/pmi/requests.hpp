@@ -1,5 +1,7 @@
 #pragma once
 
+#include "bootstrap/launcher_ending.hpp"
+
 // What a launcher and its landfall-pmi agree on.
 
 namespace landfall {
@@ -11,8 +13,6 @@ inline constexpr const char* kMpiFolderVariable = "PMIX_SERVER_TMPDIR";
 
 /// The rank has called MPI_Init.
 inline constexpr const char* kMpiInitRequest = "mpi init";
-/// The rank is at the end of MPI_Finalize.
-inline constexpr const char* kMpiFinalizeRequest = "mpi finalize";
 /// The rank has called MPI_Abort. The exit status that it asks for follows.
 inline constexpr const char* kMpiAbortRequest = "mpi abort";
 /// All ranks of this launcher wait for all others. A file with their data is attached, and the

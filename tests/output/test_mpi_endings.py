@@ -1,0 +1,43 @@
+"""MPI programs whose launcher learns of MPI_Finalize late, and hosts that are lost."""
+
+import os
+
+from harness import BIN, LaunchTest, main
+from test_hosts import SAVER, HostsTest
+
+MODEL = BIN / "late_finalize"
+ON_ONE_MACHINE = ("env", "UCX_TLS=self,sm")
+
+
+class LateFinalize(LaunchTest):
+    def run_model(self, how):
+        return self.launch("--nodes 2 --max-restarts 1", *ON_ONE_MACHINE,
+                           "LD_PRELOAD=" + os.environ["MPI_PRELOAD"], MODEL, how)
+
+    def test_exec_after_it_is_no_failure(self):
+        self.assertEqual(self.succeeds(self.run_model("exec")).count("result"), 1)
+
+    def test_a_death_after_it_lets_the_others_finish(self):
+        job = self.run_model("die")
+        self.fails(job, "rank 1 (node 1) was killed")
+        self.assertEqual(job.text.count("result"), 1, job.text)
+
+
+class LostHosts(HostsTest):
+    def lose(self, hosts, victim, *command):
+        job = self.on_hosts(f"--hosts n[0-{hosts}] --spare-nodes 1 --max-restarts 3", *command)
+        job.await_text("ready", hosts)
+        self.kill_host(f"n{victim}")
+        self.assertIn(f"launcher {hosts} replaces launcher {victim}", self.succeeds(job))
+        return job.text
+
+    def test_of_an_mpi_program_are_replaced(self):
+        self.assertEqual(self.lose(2, 1, *ON_ONE_MACHINE, MODEL, "wait").count("result"), 1)
+
+    def test_that_are_followers_are_replaced(self):
+        text = self.lose(9, 5, SAVER, "restore", "save=1#0", "say=ready", "await_error#0")
+        self.assertEqual(text.count("restored 1 whole"), 9, text)
+
+
+if __name__ == "__main__":
+    main()
