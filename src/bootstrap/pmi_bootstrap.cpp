@@ -18,6 +18,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/exit_handler.hpp"
 #include "base/patience.hpp"
 #include "base/waiting.hpp"
 #include "bootstrap/attendant.hpp"
@@ -119,7 +120,7 @@ void finalize(std::optional<int> status) try {
 /// may yet write their output, or call MPI_Finalize, which needs the socket.
 [[gnu::destructor]] void finalize_last() {
   if (member == 0) return;
-  ::on_exit([](int status, void* /*unused*/) { finalize(status & 0xff); }, nullptr);
+  add_exit_handler([](int status, void* /*unused*/) { finalize(status & 0xff); });
 }
 
 std::string encode(std::string_view bytes) {

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/exit_handler.hpp"
 #include "bootstrap/launcher_ending.hpp"
 
 namespace landfall {
@@ -49,7 +50,8 @@ void handle_exit(int status, void* /*argument*/) noexcept try {
 /// may write results, as libgfortran's does.
 [[gnu::destructor]] void handle_exit_last() {
   is_past_destructors = true;
-  if (watched_process != 0) ::on_exit(handle_exit, nullptr);
+  if (watched_process == 0) return;
+  add_exit_handler(handle_exit);
 }
 
 }  // namespace

@@ -158,7 +158,7 @@ bool GatherService::follow_ending(int rank, const Fields& request, const Fd& att
   } else if (is_message(request, kEndsItselfRequest, 1)) {
     outcome_.note_own_ending(rank);
   } else if (is_message(request, kHasFinishedRequest, 1)) {
-    send_packet(attached.get(), outcome_.has_program_finished(rank) ? "1" : "0");
+    send_packet(attached.get(), outcome_.ask_whether_finished(rank) ? "1" : "0");
   } else {
     return false;
   }

@@ -39,6 +39,12 @@ bool Outcome::has_joined_a_job() const {
   });
 }
 
+void Outcome::note_gather(int rank) {
+  have_left_.erase(rank);
+  have_formed_.insert(rank);
+  have_formed_since_asking_.insert(rank);
+}
+
 void Outcome::note_next_program(int rank) {
   program_ends_.erase(rank);
   end_themselves_.erase(rank);
@@ -183,7 +189,9 @@ RunEnd Outcome::end(int ranks, bool is_on_trial) const {
                     .is_on_trial = is_on_trial});
 }
 
-bool Outcome::has_program_finished(int rank) const {
+bool Outcome::ask_whether_finished(int rank) {
+  if (have_formed_since_asking_.erase(rank) == 0 && (interrupt_ != 0 || failed())) return false;
+  if (!have_formed_.contains(rank)) return true;
   const auto found = program_ends_.find(rank);
   return found != program_ends_.end() && found->second == RunEnd::finished &&
          have_left_.contains(rank);

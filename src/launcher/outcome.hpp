@@ -21,7 +21,7 @@ class Outcome {
 
   explicit Outcome(const JobLayout& layout) : layout_(layout) {}
 
-  void note_gather(int rank) { have_left_.erase(rank); }
+  void note_gather(int rank);
   void note_join(int rank, Witness witness) { ++tallies_[{rank, witness}].joins; }
   /// Another process of the rank forms a Job.
   void note_next_program(int rank);
@@ -73,8 +73,9 @@ class Outcome {
 
   /// How the run has ended for this many ranks. `is_on_trial` is as in EndFacts.
   RunEnd end(int ranks, bool is_on_trial = false) const;
-  /// Whether every Job of the rank's last program has run to its end.
-  bool has_program_finished(int rank) const;
+  /// Whether every Job of the rank's last program has run to its end. One that formed none, such
+  /// as an output server, has finished unless it may have stopped for a signal.
+  bool ask_whether_finished(int rank);
   /// Whether a rank waits in leave for the disk, and so makes no step.
   bool is_a_rank_leaving() const { return !leaving_.empty(); }
   /// Whether the rank has left a Job since MPI_Init, and has yet to finalize.
@@ -152,6 +153,8 @@ class Outcome {
   std::set<int> leaving_;
   std::map<int, RunEnd> program_ends_;  ///< By rank, the worst of its last program's Jobs.
   std::set<int> told_to_end_;
+  std::set<int> have_formed_;
+  std::set<int> have_formed_since_asking_;
   bool was_a_job_cut_short_ = false;
   bool may_rerun_ = false;
   disk::FinishedMarks marks_;

@@ -26,6 +26,10 @@ static void handle_exit(void) {
   if (is("status")) _exit(3);
 }
 
+/* ISO C leaves this name to programs, so the library must not call it. */
+__attribute__((visibility("default"))) void own_on_exit(void) __asm__("on_exit");
+void own_on_exit(void) { abort(); }
+
 __attribute__((destructor)) static void destroy(void) { die_if("destructor"); }
 
 static ssize_t write_results(void* cookie, const char* bytes, size_t count) {

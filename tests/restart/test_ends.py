@@ -207,6 +207,18 @@ class Scripts(EndTest):
         self.kill_everything()
         self.assert_all_members_run()
 
+    def test_a_rank_that_joins_no_job_has_finished(self):
+        self.succeeds(self.launch("--nodes 1", LANDFALL, "finished"))
+
+    def test_a_program_that_stops_before_it_joins_is_not_taken_for_the_one_before(self):
+        job = self.launch("--nodes 1", "sh", "-c", f"""{SAVER} barrier && {LANDFALL} finished &&
+            trap 'told=yes' TERM && echo ready && until [ $told ]; do sleep 0.05; done
+            {LANDFALL} finished; echo answer $?""")
+        job.await_text("ready")
+        job.process.terminate()
+        job.finish()
+        self.assertIn("answer 1", job.text)
+
     def test_a_folder_tells_whether_its_runs_have_finished(self):
         for steps, status in (("barrier", 2), ("restore unfinished", 1), ("restore", 0),
                               ("save=1 unfinished", 1), ("restore", 0)):
