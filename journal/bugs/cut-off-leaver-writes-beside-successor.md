@@ -10,4 +10,6 @@
 The cut-off launcher sees the same in both runs, for as long as the cut lasts. It must end its rank in the first, and must not in the second.
 To pause the rank and let it go on later would only make its write later. To forbid the restart would leave every machine that is lost between two jobs unreplaced.
 
+A filter, as in `./model | sort`, is spared for the same reason. The first version killed it once its program had exited, as a tester (a model) found by reading.
+
 **Test.** `known.cut-off-leaver-writes-beside-successor`, and `restart.leavers.LongCuts` for the second run.

@@ -7,7 +7,9 @@ or left the job in good order with the others, which then had no right to restar
 
 **Cause.** The kernel's signal for a parent's death reaches only the keeper's own children.
 
-**Fix.** At each heartbeat, a rank looks whether its launcher has hung up, and then kills itself. A process that is in no job has no thread for that.
+**Fix.** At each heartbeat, a rank looks whether its launcher has hung up, and then kills itself. A process that is in no job, or whose job failed earlier, has no thread for that.
+
+**Second fix.** The test failed once. The keeper had lived long enough to kill the engine, so the job failed, and the watching thread ended before its next look. It now looks once more as it ends.
 
 **Not chosen.** A pipe for all ranks with `F_SETSIG`, since one rank's `close` might signal the others on the oldest supported kernels.
 

@@ -53,6 +53,16 @@ std::optional<Process> find_process(pid_t pid) {
 
 bool is_stopped(pid_t pid) { return find_process(pid).value_or(Process{}).stopped; }
 
+bool is_filter(const Process& process) {
+  const auto pipe_of = [](pid_t pid) -> ino_t {
+    struct stat status {};
+    const std::string input = "/proc/" + std::to_string(pid) + "/fd/0";
+    return ::stat(input.c_str(), &status) == 0 && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
+  };
+  const ino_t own = pipe_of(process.pid);
+  return own != 0 && own != pipe_of(process.parent);
+}
+
 bool reads_from(pid_t reader, pid_t writer) {
   const auto written = find_pipes(writer, S_IWUSR);
   return std::ranges::any_of(find_pipes(reader, S_IRUSR),

@@ -27,6 +27,8 @@ std::optional<Process> find_process(pid_t pid);
 bool is_stopped(pid_t pid);
 /// Whether `reader` has the reading end of a pipe that `writer` writes.
 bool reads_from(pid_t reader, pid_t writer);
+/// Whether its standard input is a pipe other than its parent's, as in `./model | sort`.
+bool is_filter(const Process& process);
 
 /// How long a process may take to die of SIGKILL. One that waits for a dead file server never does.
 inline constexpr Duration kKillPatience = std::chrono::seconds(10);

@@ -86,6 +86,7 @@ void ProgressThread::watch() {
     if (watchdog_.owes_obituary()) driver_.send_obituary();
     on_engine_gone();
   }
+  orphan_watch_.die_if_orphaned();  // The launcher may have taken the engine with it.
   if (const std::optional<Cause> cause = failure()) on_failure_(*cause);
 }
 

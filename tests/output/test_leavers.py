@@ -40,6 +40,8 @@ class CutLeavers(LeaverTest):
     def test_finish_their_work_if_the_cut_ends_without_a_restart(self):
         self.start_script(f"{SAVER} barrier || exit; echo between; {AWAIT_GO}; echo result")
         self.await_text(PAUSING)
+        script = min(self.signal_all(0, signal.SIGCONT, "sh"))  # As a batch system's resume does.
+        wait_for(lambda: status_of(script, "State") == "T", "the next pause")
         self.heal(0)
         self.finish_with(0, 1, 2)
         self.assertEqual((self.text.count("result"), self.text.count("between")), (2, 2), self.text)
@@ -67,6 +69,16 @@ class LongCuts(LeaverTest):
         (self.folder / "last").touch()
         self.await_end_of_the_cut_one()
         self.assertIn("rank 0: result", self.text)
+
+    def test_spare_a_filter_that_holds_it(self):
+        self.start_script(f"{SAVER} say=result | (held=$(cat); sleep 1; echo between; "
+                          "until [ -e last$LANDFALL_RANK ]; do sleep 0.05; done; echo $held)",
+                          "--startup-timeout 15s")
+        (self.folder / "last1").touch()
+        self.launchers[1].finish()
+        (self.folder / "last0").touch()
+        self.await_text("rank 0: result")
+        self.await_end_of_the_cut_one()
 
 
 class Sleepers(LeaverTest):
@@ -96,6 +108,23 @@ class Orphans(ReplacementTest):
                 self.signal_all(0, number, name)
         self.await_text("restored")
         self.has_the_last_word()
+
+    def test_die_too_if_their_job_fails_in_the_same_moment(self):
+        for machine in range(3):
+            self.boot(machine, "--max-restarts 1", "setsid", "sh", "-c", f"{SERIES} compute; exit")
+        wait_for((self.folder / "ready").exists, "the first checkpoint")
+        rank, = self.signal_all(0, signal.SIGSTOP, "series_rank")
+        wait_for(lambda: status_of(rank, "State") == "T", "the pause")
+        self.signal_all(0, signal.SIGSTOP, "landfall")
+        launcher = self.launchers[0].process.pid
+        wait_for(lambda: status_of(launcher, "State") == "T", "the launcher's pause")
+        for name in "landfall-keeper", "landfall", "landfall-engine":
+            wait_for(lambda: not self.signal_all(0, signal.SIGKILL, name), f"the end of {name}")
+        self.await_text("restored")
+        os.kill(rank, signal.SIGCONT)
+        wait_for(lambda: not self.processes("series_rank", machine=0), "the old rank's end")
+        for machine in range(3):
+            self.kill(machine)
 
 
 if __name__ == "__main__":

@@ -52,31 +52,45 @@ bool AttemptFence::pause_leavers(Duration passed) {
   const bool misses_a_member = !trouble.cause.empty() || status.role != Role::coordinator;
   const bool is_unsure = woke_at_ || (agreement_.may_be_replaced() && misses_a_member);
   if (!paused_for_) {
-    if (is_unsure && supervisor_.have_ranks_left() && !supervisor_.holds_only_results()) stop_all();
+    if (!is_unsure || !supervisor_.have_ranks_left() || holds_only_results()) return false;
+    stop_all();
+    paused_for_ = Duration();
+    supervisor_.set_paused(true);
+    log_without_waiting(
+        format_log_line("pausing the ranks here until it is clear that the job has not gone on "
+                        "without this machine"));
     return false;
   }
   // A member that has exited meanwhile may have seen the next attempt to its end.
-  if (is_unsure || trouble.ends_up_to == RankProgress::joined)
+  if (is_unsure || trouble.ends_up_to == RankProgress::joined) {
+    stop_all();  // Others send SIGCONT too.
     return (*paused_for_ += passed) >= supervisor_.settings().startup_timeout && !woke_at_;
+  }
   for (const pid_t pid : std::exchange(paused_, {})) ::kill(pid, SIGCONT);
   paused_for_.reset();
   supervisor_.set_paused(false);
   return false;
 }
 
+bool AttemptFence::holds_only_results() const {
+  if (supervisor_.holds_only_results()) return true;
+  if (!supervisor_.settings().checkpoint_dir.empty() || supervisor_.outcome().may_rerun())
+    return false;
+  return std::ranges::any_of(find_helpers(ProcessTable(), {}), [](const Process& each) {
+    return each.parent != ::getpid() && is_filter(each);
+  });
+}
+
 void AttemptFence::stop_all() {
+  std::set<pid_t> signalled;
   for (bool may_have_forked = true; std::exchange(may_have_forked, false);) {
-    for (const Process& each : find_helpers(ProcessTable(), paused_)) {
+    for (const Process& each : find_helpers(ProcessTable(), signalled)) {
       if (each.stopped || ::kill(each.pid, SIGSTOP) < 0) continue;
+      signalled.insert(each.pid);
       paused_.insert(each.pid);
       may_have_forked = true;
     }
   }
-  paused_for_ = Duration();
-  supervisor_.set_paused(true);
-  log_without_waiting(
-      format_log_line("pausing the ranks here until it is clear that the job has not gone on "
-                      "without this machine"));
 }
 
 }  // namespace landfall

@@ -21,6 +21,7 @@ class AttemptFence {
   /// Ranks that have left get no error, and the others may have finished or may restart. So they
   /// stand still until that is known. Returns whether it has stayed unknown for too long.
   bool pause_leavers(Duration passed);
+  bool holds_only_results() const;
   void stop_all();
 
   const AttemptAgreement& agreement_;
