@@ -8,6 +8,8 @@
 
 **Fix.** On a FUSE file system, every listing first sets the folder's time of access, which drops that cache and needs no room. A restore also checks the owner of what it has found, since a paused job can make its first checkpoint during the claim on any file system.
 
-**Cost.** Two more round trips for each listing there.
+**Cost.** Two more round trips for each listing there. sshfs also sets the listed folder's time of modification. At first it did so for the user's files beside it too, as a tester (a model) found.
+
+**What is left.** [Another user's folder.](cached-listing-stays-in-colleagues-folder.md)
 
 **Test.** `restart.file_systems.Sshfs` and `restart.disk_faults.Claims`.

@@ -6,9 +6,9 @@
 
 **Cause.** Only the stream's state told of the loss, and programs also set that to mute it.
 
-**Fix.** From the join on, the stream writes through a buffer of ours, which passes everything on and remembers a failure. To fail on `bad()` alone would have ended programs that mute with it.
+**Fix.** From the join on, the stream's buffer has a derived type, which remembers a failure. To fail on `bad()` alone would have ended programs that mute with it.
 
-**Cost.** One more virtual call for each item that such a stream prints. `std::cout.rdbuf()` is no `std::filebuf` any more.
+**Tried and undone.** The first fix put another buffer in front. A tester (a model) showed that it broke a cast to get the descriptor, and missed a program that had kept the old one's address.
 
 **What is left.** [A loss before the watch begins.](output-lost-before-join-is-not-seen.md)
 

@@ -6,6 +6,6 @@
 
 **Cause.** `flock` needs only the right to read.
 
-**Fix.** A job also takes a write lock, and only both count. So a suspended job of 0.5.0 now looks killed, as it does where locks do not reach.
+**Fix.** A job also takes a write lock, and only both count. That first made a suspended job of 0.5.0 look killed, so under its claims the `flock` alone still counts.
 
 **Test.** `restart.owners.Members`.

@@ -1,8 +1,10 @@
 #include "checkpoint/watched_cout.hpp"
 
 #include <cerrno>
+#include <cstring>
 #include <ext/stdio_filebuf.h>
 #include <iostream>
+#include <typeinfo>
 
 namespace landfall {
 namespace {
@@ -12,71 +14,51 @@ bool has_type(const void* object) {
   return object != nullptr && (*static_cast<const void* const* const*>(object))[-1] != nullptr;
 }
 
+/// The stream's own buffer takes on this type, since a program may keep its address, or cast it to
+/// get the descriptor. So this has no members.
 template <class Char>
-class WatchedBuffer final : public std::basic_streambuf<Char> {
+class WatchedBuffer final : public __gnu_cxx::stdio_filebuf<Char> {
  public:
-  using Stream = std::basic_ostream<Char>;
-  using Traits = std::char_traits<Char>;
-  using typename std::basic_streambuf<Char>::int_type;
+  using Base = __gnu_cxx::stdio_filebuf<Char>;
+  using typename Base::int_type;
 
-  static void watch(Stream& stream) {
+  static void watch(std::basic_ostream<Char>& stream) {
     if (only != nullptr || !has_type(stream.rdbuf())) return;
-    auto* const own = dynamic_cast<__gnu_cxx::stdio_filebuf<Char>*>(stream.rdbuf());
-    if (own == nullptr || own->file() != stdout) return;
-    only = new WatchedBuffer(*own);
-    (stream.*&Access::set_rdbuf)(only);
+    auto* const own = dynamic_cast<Base*>(stream.rdbuf());
+    if (own == nullptr || typeid(*own) != typeid(Base) || own->file() != stdout) return;
+    static_assert(sizeof(WatchedBuffer) == sizeof(Base));
+    const WatchedBuffer sample;
+    std::memcpy(static_cast<void*>(own), static_cast<const void*>(&sample), sizeof(void*));
+    only = stream.rdbuf();
     // What has failed before the watch is still in the buffer, and may fail again.
     if (stream.bad()) only->pubsync();
   }
 
-  static int lost_error(const Stream& stream) {
+  static int lost_error(const std::basic_ostream<Char>& stream) {
     if (only == nullptr || stream.rdbuf() != only) return 0;
-    if (!stream.bad()) only->error_ = 0;
-    return only->error_;
+    if (!stream.bad()) error = 0;
+    return error;
   }
 
  protected:
   std::streamsize xsputn(const Char* text, std::streamsize count) override {
-    const std::streamsize taken = inner_.sputn(text, count);
+    const std::streamsize taken = Base::xsputn(text, count);
     if (taken != count) note_failure();
     return taken;
   }
 
+  /// A flush comes here too.
   int_type overflow(int_type letter) override {
-    if (letter == Traits::eof()) return Traits::not_eof(letter);
-    const auto result = inner_.sputc(Traits::to_char_type(letter));
-    if (result == Traits::eof()) note_failure();
+    const int_type result = Base::overflow(letter);
+    if (result == std::char_traits<Char>::eof()) note_failure();
     return result;
   }
-
-  int sync() override {
-    const int result = inner_.pubsync();
-    if (result != 0) note_failure();
-    return result;
-  }
-
-  std::streampos seekoff(std::streamoff offset, std::ios::seekdir from,
-                         std::ios::openmode which) override {
-    return inner_.pubseekoff(offset, from, which);
-  }
-  std::streampos seekpos(std::streampos place, std::ios::openmode which) override {
-    return inner_.pubseekpos(place, which);
-  }
-  void imbue(const std::locale& locale) override { inner_.pubimbue(locale); }
 
  private:
-  /// rdbuf() would clear the stream's state.
-  struct Access : Stream {
-    using Stream::set_rdbuf;
-  };
+  static void note_failure() { error = errno != 0 ? errno : EIO; }
 
-  explicit WatchedBuffer(std::basic_streambuf<Char>& inner) : inner_(inner) {}
-
-  void note_failure() { error_ = errno != 0 ? errno : EIO; }
-
-  static inline WatchedBuffer* only = nullptr;  ///< Never destroyed, like the stream.
-  std::basic_streambuf<Char>& inner_;
-  int error_ = 0;
+  static inline std::basic_streambuf<Char>* only = nullptr;
+  static inline int error = 0;
 };
 
 }  // namespace

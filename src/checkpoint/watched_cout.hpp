@@ -1,7 +1,7 @@
 #pragma once
 
 // After sync_with_stdio(false), only the state of std::cout tells of a write that failed, and
-// programs also set that to mute it. So its buffer is put behind one that remembers failures.
+// programs also set that to mute it. So its buffer is made to remember failures.
 
 namespace landfall {
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 #include <iostream>
 
 #include "landfall/landfall.hpp"
@@ -37,7 +38,9 @@ void lose_progress() {
 int main(int /*count*/, char** words) try {
   const std::string how = words[1];
   std::ios::sync_with_stdio(false);
+  auto* const buffer = std::cout.rdbuf();
   landfall::Job job;
+  if (dynamic_cast<std::filebuf*>(std::cout.rdbuf()) != buffer) return 2;
   int state = 0;
   if (job.restore(state)) return 0;
   std::cout << "kept " << 1 << '\n';

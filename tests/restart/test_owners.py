@@ -11,7 +11,7 @@ import struct
 import subprocess
 
 from harness import BIN, LANDFALL, main
-from test_disk import SAVER, DiskTest, FailingDiskTest, RackTest
+from test_disk import SAMPLES, SAVER, DiskTest, FailingDiskTest, RackTest
 
 READER = BIN / "reading_rank"
 HUMBLY = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.getuid() == 0)
@@ -197,6 +197,14 @@ class Members(DiskTest):
         with next(self.dir.glob("*/*/released")).open() as lease:
             fcntl.flock(lease, fcntl.LOCK_EX)
             self.assert_restores(1)
+
+    def test_but_it_does_for_a_release_that_took_no_other(self):
+        shutil.copytree(SAMPLES / "format-1", self.dir)
+        released = max(self.dir.glob("*/*/released"))
+        released.write_bytes(bytes(16))
+        with released.rename(released.with_name("lease")).open() as lease:
+            fcntl.flock(lease, fcntl.LOCK_EX)
+            self.assert_refuses("is in use", "--nodes 3")
 
     def test_an_empty_variable_is_an_error(self):
         empty = {"LANDFALL_CHECKPOINT_DIR": ""}

@@ -226,11 +226,16 @@ void PosixStorage::lock(const Path& file) {
 bool PosixStorage::is_locked(const Path& file) {
   const Fd fd = open_as(file, O_RDONLY);
   return 1 == run("lock", file, [&] {
-           if (::flock(fd.get(), LOCK_SH | LOCK_NB) == 0 || errno != EWOULDBLOCK) return 0;
-           // Any user who may read the file can take that lock, but not this one.
-           auto range = whole_file(F_RDLCK);
-           return ::fcntl(fd.get(), F_OFD_GETLK, &range) == 0 && range.l_type == F_UNLCK ? 0 : 1;
+           return ::flock(fd.get(), LOCK_SH | LOCK_NB) < 0 && errno == EWOULDBLOCK ? 1 : 0;
          });
+}
+
+bool PosixStorage::is_locked_by_writer(const Path& file) {
+  if (!is_locked(file)) return false;
+  const Fd fd = open_as(file, O_RDONLY);
+  auto range = whole_file(F_RDLCK);
+  run("lock", file, [&] { return std::max(::fcntl(fd.get(), F_OFD_GETLK, &range), 0); });
+  return range.l_type != F_UNLCK;
 }
 
 void PosixStorage::sleep(Duration time) { std::this_thread::sleep_for(time); }

@@ -25,6 +25,7 @@ class PosixStorage final : public Storage {
   bool remove_entry(const Path& path) override;
   void lock(const Path& file) override;
   bool is_locked(const Path& file) override;
+  bool is_locked_by_writer(const Path& file) override;
   void sleep(Duration time) override;
 
   /// Grows as each system call begins and ends, so a stalled disk shows as one odd value. Any

@@ -98,6 +98,8 @@ class Storage {
   virtual void lock(const Path& file) = 0;
   /// Only `true` proves anything: a lock may be invisible from another machine.
   virtual bool is_locked(const Path& file) = 0;
+  /// The same, but not for a lock that any user who may read the file can take.
+  virtual bool is_locked_by_writer(const Path& file) { return is_locked(file); }
   virtual void sleep(Duration time) = 0;
 };
 

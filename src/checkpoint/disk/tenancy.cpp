@@ -176,7 +176,8 @@ bool Tenancy::is_in_use(std::uint64_t number, const Claim& last, const Patience&
     const auto look = [&](const Path& file) {
       // Opening it anew makes NFS ask the server.
       storage.open(file)->read(0, std::as_writable_bytes(std::span(&beat, 1)));
-      return storage.is_locked(file);
+      // A release whose claims have no `paths` took no write lock.
+      return last.paths != 0 ? storage.is_locked_by_writer(file) : storage.is_locked(file);
     };
     auto is_locked = unless_damaged([&] { return look(home / kLeaseFile); });
     if (!is_locked && may_restart)
