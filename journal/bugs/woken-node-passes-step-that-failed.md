@@ -11,9 +11,11 @@ A pause lets it pass without any thread having to notice. Only an echo of a late
 
 A node whose engine and ranks have run ever since that sign is not held. It halts by itself, and behind a slow port its echo may always be over 2 s old.
 
-**Not preventable.** A virtual machine whose monotonic clock stands still in its pause sees nothing of it. To that machine the old votes are new, so only a round trip within every step could tell, and a pause just after
+The monotonic clock also stands still while Linux itself is suspended. So the library now keeps all its times on `CLOCK_BOOTTIME`, which runs on.
+
+**Not preventable.** A virtual machine whose clocks all stand still in its pause sees nothing of it. To that machine the old votes are new, so only a round trip within every step could tell, and a pause just after
 that trip would look the same again. The rank then differs on that one step, as P6 allows for a paused node.
 
 **Cost.** After a suspension, steps wait for one round of heartbeats. Steps that ranks drive stand still from 2 s into a pause of their engine.
 
-**Tests.** `system.WokenNode` and `unit.LeaseOfNode.LetsNoBallotGoOnAfterALongPauseUntilItsEchoIsFresh`.
+**Tests.** `known.woken-node-passes-step-that-failed` expects what is not preventable. The others are `system.WokenNode` and `unit.LeaseOfNode.LetsNoBallotGoOnAfterALongPauseUntilItsEchoIsFresh`.
