@@ -7,7 +7,7 @@
 
 **Cause.** A fabric uses one device, and nothing took over for it. Heartbeats and the launchers' probes passed on the second card, so each attempt met the same dead port.
 
-**Fix.** In a job of several cards, a link whose probes go unanswered for 1 s takes a detour (`src/transport/fabric/detours.cpp`). Its datagrams travel inside those of the lane's UDP socket, on every card.
+**Fix.** In a job of several cards, a link whose probes go unanswered for 1 s takes a detour (`src/transport/fabric/udp_detours.cpp`). Its datagrams travel inside those of the lane's UDP socket, on every card.
 The protocol and its state stay as they are, so this works for any provider. Each end hails the other on the fabric, and goes back once that is answered. The tester's jobs now need no restart.
 
 | Weighed | Why not |

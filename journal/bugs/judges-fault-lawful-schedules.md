@@ -1,6 +1,6 @@
 # The simulator's judges fault some schedules that keep the promises
 
-**Open in part:** for `long_path`, `long_confirmation` and `memory`. The full campaign fails on a few such seeds.
+**Open.** The judges were left as strict as they are, but for that of needed links. So the full campaign fails on a few seeds.
 
 **Found by** the simulator, on fresh seeds and in its full campaign.
 
@@ -16,17 +16,16 @@
 | `memory` 2000000000, and 4 more of 18 fresh seeds | The engines grow by over 8 bytes a step. | The growth ends. They hold 348, 408, 415 and 427 kB after 1,400, 8,600, 17,000 and 35,000 steps, and two other seeds go alike. What fills up was not traced. |
 | `overlaps` 18654 | Leaving succeeded on one survivor and failed on another. | The others had left when a deaf node raised its alarm. The last survivor got no echo, and followed that node's verdict. P6 exempts the final `leave`, and the judge does not. |
 | `cards_and_faults` 57, also with one healthy card | An error came 6.6 s after a link was needed. | The link lost a vote whose sender had finished its step, and whose target then computed for 8 s. The alarm came 30 ms after the target's next call. That vote had arrived, and no call needed the link until 3.6 s before the error. |
-| `in_turn` 344 with two rails | An error came after 6.3 s. | A card of 50 kbit/s went on delivering what it had queued before the node was cut off. P4 adds that delay. Seed 629 had 5.6 s on an older build, and was not traced. |
-
-A longer limit for a hang would let a livelock pass, and any pending deadline a lost wake-up. So each remedy is narrower:
+| `in_turn` 344 with two rails | An error came after 6.3 s. | By reading: a card of 50 kbit/s went on delivering what it had queued, and what the paused node's socket had dropped from the other card. [That now counts for nothing](strays-pass-for-hearing.md). 2 of 8,000 such schedules were late, and now none is. |
 
 | The judge of | Now |
 |---|---|
-| Hangs | In those three suites, the arrival of a piece of data that has never been sent before is progress. There are only so many. |
-| Wake-ups | A pass is prompted if a ballot's own deadline is under 1 ms away. No directed test has that case. |
-| Needed links | Data keeps a pair of ranks' link needed only until their calls have returned, where it did so for good. Votes of a dropped plan do so only while a call waits in it. |
-| Queues | It adds a wait of over 0.25 s at the shared link, and one at a card if a cut strikes meanwhile. |
-| Leaving | It is as strict as it was. An engine that knows the decision to leave now shows it, whatever a deaf node doubts. Without that, 33 of 500 schedules of `deaf_at_leaving` split. |
+| Needed links | Data keeps a pair of ranks' link needed only until their calls have returned, where it did so for good. Votes of a dropped plan do so only while a call waits in it. The old rules demanded [an error that breaks P7](lost-vote-for-dropped-plan-ends-job.md). `cards_and_faults` excuses nothing any more. |
+| Hangs | As it was. `--crawl` tells a slow step from a hang: with it, the arrival of a piece that has never been sent before is progress. There are only so many. |
+| Leaving | As it was. An engine that knows the decision to leave now shows it, whatever a deaf node doubts. Without that, 33 of 500 schedules of `deaf_at_leaving` split. |
 
-**Test.** `sim.cards_and_faults.1`, `sim.queued_vote_lost_node.slow_step_is_no_hang`, `sim.in_turn.slow_card_outlasts_a_cut` and `sim.deaf_at_leaving.1`.
-`sim.memory.queues_still_fill` and `sim.long_path.link_taken_for_needed` expect the failures that are left.
+**Tried and taken back,** since each could let a real bug pass: excusing a pass that comes under 1 ms before a ballot's deadline, and adding the queues of shared links and cards to the 5 s.
+No seed of today shows the first case.
+
+**Test.** `sim.cards_and_faults.1` and `sim.deaf_at_leaving.1`. These expect the failures: `sim.memory.queues_still_fill`, `sim.long_path.link_taken_for_needed`
+and `sim.queued_vote_lost_node.slow_step_taken_for_hang`. `slow_step_is_no_hang` holds that the last one's job does end.

@@ -36,4 +36,4 @@ Seed 1367 of `fabric_cuts` showed [a bug of the votes' UDP link](lossy-link-betw
 8 bytes from a neighbour that had none for it, and so did not wake it. `Transfer::advance` counted the look at that missing block as work,
 though the step can only go on with the vote, which does wake the rank. It no longer does.
 
-**Tests.** `fabric.StuckConnections`, `fabric.BrokenConnections`, `fabric.ShortCut`, `fabric.CutsInTurn`, `sim.fabric_cuts` and `unit.RingsTest`.
+**Tests.** `fabric.StuckConnections`, `fabric.BrokenConnections`, `fabric.ShortCut`, `fabric.CutsInTurn`, `sim.fabric_cuts` and `unit.RingsTest`. `sim.unrenewed_cuts.one_card_ends_job` expects what is left.

@@ -143,6 +143,7 @@ class Runner {
         Dice of_cards(scenario.script_seed);
         draw_card_troubles(of_cards, scenario, campaign_.rails);
       }
+      scenario.may_crawl = campaign_.may_crawl;
       has_known_bugs_ = scenario.has_known_bugs;
       if (campaign_.traced) fmt::print("schedule: {}\n", describe(scenario));
       Outcome outcome = simulate(scenario, campaign_.traced);

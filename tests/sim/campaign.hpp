@@ -17,6 +17,7 @@ struct Campaign {
   bool expects_known = false;    ///< See Suite::known.
   std::optional<Driver> driver;  ///< Of every schedule that does not force its own.
   int rails = 0;  ///< If not 0, every schedule without card troubles gets them, on so many rails.
+  bool may_crawl = false;  ///< See Scenario.
 };
 
 /// Prints each violation with the way to replay it, then a table. True if there was none.

@@ -57,6 +57,7 @@ bool Fabric::post(Port& source, const FabricCard::Write& write) {
 
 /// A connection takes two round trips, and one that is begun during a cut never stands.
 bool Fabric::post_anew(Port& source, const FabricCard::Write& write) {
+  if (!stage_.scenario.cards_connect_anew) return false;
   const bool is_cut = network_.find_fabric_cut(source.node_, write.peer) != nullptr ||
                       network_.find_fabric_cut(write.peer, source.node_) != nullptr;
   const Time stands_at = is_cut ? kNever : stage_.now() + 4 * stage_.scenario.weather.delay;

@@ -108,6 +108,22 @@ void run_fabric_detours(std::uint64_t /*seed*/, Dice& dice, const Player& play) 
   play(scenario);
 }
 
+void run_unrenewed_cuts(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_fabric_cuts(seed, dice, [&](Scenario scenario) {
+    scenario.cards_connect_anew = false;
+    Scenario of_two = scenario;
+    of_two.rails = 2;
+    of_two.has_many_paths = true;
+    of_two.has_known_bugs = false;
+    try {
+      play(of_two);
+    } catch (const Violation& violation) {
+      throw Violation("with two cards: {}", violation.what());
+    }
+    return play(scenario);
+  });
+}
+
 void run_spoilt_rings(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_fabric_job(dice, 2);
   scenario.ring_bytes = 16 << 10;

@@ -17,6 +17,8 @@ constexpr Duration kBeforeTheHalt = 1s;
 
 /// A connection that waits asks its peer this often, so it may miss a shorter life of its link.
 constexpr Duration kProbePeriod = 250ms;
+/// What the job may queue on a network of steady speed.
+constexpr Duration kShortQueue = 250ms;
 /// The most by which an overload puts off the error for a dead link.
 constexpr Duration kLongestOverload = 6500ms;
 /// A path that takes this much carries the verdict.
@@ -366,7 +368,7 @@ std::vector<int> FailureJudge::circles() const {
   // Beyond P6: where the verdict is quick, a single fault that was over well before the first node
   // ended splits nothing.
   if (faults() == 1 && stage_.scenario.distance() == Duration{} &&
-      stage_.scenario.weather.port_rate == 0)
+      !stage_.scenario.has_slow_verdict)
     from = std::max(from, std::ranges::min(fates_, {}, &Fate::ended).ended - kSettling);
   std::vector<int> circles(stage_.scenario.ranks());
   for (int rank = 0; rank < std::ssize(circles); ++rank) {

@@ -31,6 +31,7 @@ bool IdleTalk::includes(const Outgoing& datagram) {
 
 /// No call needs blocks once their step has returned. Other work has one-sided calls on lanes.
 bool IdleTalk::needs_no_data(int sender) const {
+  if (sender >= stage_.scenario.ranks()) return false;  // The network profile has damaged it.
   if (is_of_ranks_) return stage_.open_calls[sender].empty();
   const Scenario& scenario = stage_.scenario;
   return scenario.work == Scenario::Work::dropped_plan &&

@@ -35,6 +35,7 @@ int main(int argc, char** argv) {
   app.add_option("--rails", campaign.rails,
                  "Give each node so many cards, of which all but one fail")
       ->check(CLI::Range(1, landfall::kMaxRails));
+  app.add_flag("--crawl", campaign.may_crawl, "See no hang while new data keeps arriving");
   app.add_flag("--trace", campaign.traced, "Print every datagram, instruction and fault");
   CLI11_PARSE(app, argc, argv);
 

@@ -92,10 +92,8 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   if (!crossed) return stage_.record("  dropped at the uplink");
   std::optional<Time> passed = pass_shallow_ports(from, to, *crossed, datagram.size());
   if (!passed) return stage_.record("  dropped at a shallow port");
-  const Time at_card = *passed;
-  passed = cards_.pass(from, to, thread, datagram, at_card);
+  passed = cards_.pass(from, to, thread, datagram, *passed);
   if (!passed) return stage_.record("  dropped at a card");
-  if (*passed - at_card > kShortQueue) card_waits_.push_back({from, to, {at_card, *passed}});
   Packet packet;
   packet.reserve(datagram.size());
   for (const Bytes part : {bytes_of(header), datagram.payload}) {
@@ -173,10 +171,7 @@ std::optional<Time> Network::cross_uplink(int from, int to, std::size_t bytes) {
   Time& busy_until = uplink_busy_until_[half_of(from)];
   if (busy_until > stage_.now() + weather.uplink_queue) return std::nullopt;
   const Duration on_wire((bytes + kIpAndUdpHeaders) * 8'000'000'000 / weather.uplink_rate);
-  busy_until = std::max(busy_until, stage_.now()) + on_wire;
-  if (busy_until - stage_.now() > kShortQueue)
-    stage_.port_waits.push_back({stage_.now(), busy_until});
-  return busy_until;
+  return busy_until = std::max(busy_until, stage_.now()) + on_wire;
 }
 
 /// When the datagram is past the ports of both its nodes, unless it finds a queue full.
@@ -228,15 +223,7 @@ std::uint64_t Network::overflows() const {
   return total;
 }
 
-void Network::cut(const Fault& fault) {
-  cuts_.push_back({fault, stage_.now() + fault.length});
-  // A slow card excuses nothing, unless what it has queued is all that still arrives.
-  for (const auto& [from, to, wait] : card_waits_) {
-    if (wait.ended > stage_.now() && !fault.is_partial() &&
-        fault.drops(from, to, false, stage_.scenario.node_of))
-      stage_.port_waits.push_back(wait);
-  }
-}
+void Network::cut(const Fault& fault) { cuts_.push_back({fault, stage_.now() + fault.length}); }
 
 /// Another node's cut lies behind node 0's slow port, so it also drops what was queued before it.
 const Fault* Network::find_cut(int from, int to, std::size_t bytes, bool behind_port) const {

@@ -81,12 +81,6 @@ class Network final : Actor {
   std::uint64_t most_deposits() const { return std::ranges::max(deposits_); }
 
  private:
-  struct CardWait {
-    int from;
-    int to;
-    Stretch wait;
-  };
-
   struct Cut {
     Fault fault;
     Time until;
@@ -123,7 +117,6 @@ class Network final : Actor {
   std::vector<Socket*> rank_sockets_;
   std::vector<Cut> cuts_;
   int lost_acks_ = 0;
-  std::vector<CardWait> card_waits_;
   std::map<std::array<int, 3>, std::uint64_t> next_numbers_;  ///< By thread, sender and peer.
   IdleTalk idle_talk_{stage_, true};
   IdleTalk tellers_idle_talk_{stage_, false};

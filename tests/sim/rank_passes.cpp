@@ -40,10 +40,8 @@ void Rank::run_worker() {
 
 /// False if a fault has struck.
 bool Rank::receive() {
-  // A ballot that looks every millisecond would have found its work a moment after a beat has.
   is_prompted_ = std::exchange(woken_, false) || part_ == Pass::receive ||
-                 progress_->deadline() <= engine_.clock() ||
-                 steps_.deadline() <= engine_.clock() + 1ms;
+                 progress_->deadline() <= engine_.clock();
   worked_ = false;
   part_ = progress_->begin(engine_.clock()) ? Pass::advance : Pass::rest;
   if (!progress_->reads_socket()) return true;

@@ -122,6 +122,7 @@ struct Scenario {
   std::uint64_t ring_bytes = 0;  ///< If not 0, lanes carry their data on a fabric.
   /// A card tries a cut link again after twice as long each time, but at least this often.
   Duration longest_retry = 500ms;
+  bool cards_connect_anew = true;  ///< As those of `tcp` do, and those of `verbs` do not.
   std::uint64_t first_number = 0;
   std::uint64_t first_step = 1;
   std::uint64_t first_microsecond = 0;
@@ -187,6 +188,8 @@ struct Scenario {
   bool must_succeed = false;
   /// A step may take any time on its network, so a new piece of data counts as progress.
   bool may_crawl = false;
+  /// Its verdict may outlast a fault by seconds, so the judge asks only for what P6 says.
+  bool has_slow_verdict = false;
   bool has_known_bugs = true;  ///< If its suite has any.
 
   std::optional<Driver> forced_driver;

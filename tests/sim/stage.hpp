@@ -22,9 +22,6 @@ class Violation : public std::runtime_error {
       : std::runtime_error(fmt::format(text, std::forward<Args>(args)...)) {}
 };
 
-/// What the job may queue on a network of steady speed.
-inline constexpr Duration kShortQueue = 250ms;
-
 struct Stretch {
   Time began;
   Time ended;
@@ -72,7 +69,7 @@ class Stage : public Scheduler {
   /// alarms.
   StretchesByLink link_losses;
   StretchesByLink link_needs;       ///< Likewise, more than IdleTalk too.
-  std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port, or in a long queue.
+  std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port.
   Time new_data_at;                 ///< When the last new piece of data arrives.
   /// By rank: the steps of the calls that it has begun, and that have yet to return.
   std::vector<std::set<StepId>> open_calls = std::vector<std::set<StepId>>(scenario.ranks());

@@ -283,7 +283,6 @@ void run_lossy_dead_link(std::uint64_t /*seed*/, Dice& dice, const Player& play)
   Scenario scenario = draw_job(dice, 3, 3);
   scenario.work = Scenario::Work::entangled;
   scenario.weather = {.delay = 2ms, .jitter = 3ms, .reorder = 1, .loss = 0.25};
-  scenario.may_crawl = true;
   scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice, Type::cut_link))};
   scenario.faults[0].length = Fault::kForever;
   play(scenario);
@@ -437,7 +436,6 @@ void run_queued_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 /// The same, but the data is for a node that is lost, so it may show nobody how long to wait.
 void run_queued_vote_lost_node(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_queued_vote(dice, dice.one_of({Type::crash_node, Type::cut_node}));
-  scenario.may_crawl = true;
   scenario.faults[0].length = Fault::kForever;
   play(scenario);
 }
@@ -515,6 +513,7 @@ void run_choked_return(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.faults[0].rank = dice.between(0, 1);
   scenario.faults[0].other = scenario.node_of[1 - scenario.faults[0].rank];
   scenario.faults[0].length = 3s + dice.up_to(2s);
+  scenario.has_slow_verdict = true;
   play(scenario);
 }
 
@@ -632,7 +631,6 @@ void run_lost_contacts(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
 /// Links die between fast nodes, while the job keeps a slow port busy.
 void run_links_in_overload(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_slow_port(dice, dice.between(4, 6), 512 << 10);
-  scenario.may_crawl = true;
   for (int left = dice.between(1, 2); left > 0; --left) {
     Fault fault = draw_fault(dice, scenario, draw_fault_type(dice, Type::cut_link));
     fault.length = Fault::kForever;
@@ -1159,6 +1157,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"dead_fabric", 5000, run_dead_fabric},
     {"fabric_cuts", 5000, run_fabric_cuts},
     {"fabric_detours", 5000, run_fabric_detours},
+    {"unrenewed_cuts", 1000, run_unrenewed_cuts, {"on the fabric"}, 420},
     {"spoilt_rings", 2000, run_spoilt_rings},
     {"calm_fabric", 2000, run_calm_fabric},
     {"lent_pages", 20'000, run_lent_pages},

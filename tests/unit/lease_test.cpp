@@ -50,6 +50,21 @@ TEST_F(LeaseOfNode, IsRenewedByNewHeartbeatsAndNotByCopies) {
   EXPECT_TRUE(is_alarmed());
 }
 
+TEST_F(LeaseOfNode, TakesNoWaitForACoreForDistance) {
+  constexpr Duration kDelay = 200ms;
+  const auto hear_late = [&](Duration held) {
+    const Time sent{fake_.now - started_ - kDelay};
+    const std::vector<Heartbeat::Entry> ages(3);
+    lease_.on_heartbeat(1, Heartbeat::write({{sent, sent}, sent, {}, 0, 1}, ages, 1024)[0],
+                        {.held = held});
+  };
+  run(1s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  run(2s, [&] { hear_late(kDelay); });
+  EXPECT_EQ(lease_.slowness(), Slowness::none);
+  run(2s, [&] { hear_late({}); });
+  EXPECT_EQ(lease_.slowness(), Slowness::distant);
+}
+
 TEST_F(LeaseOfNode, LetsNoBallotGoOnAfterALongPauseUntilItsEchoIsFresh) {
   const auto echo = [&](Time date, bool has_halted) {
     lease_.renew_sign_of_life();

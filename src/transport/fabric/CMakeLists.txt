@@ -1,4 +1,4 @@
-add_library(landfall_rings STATIC detours.cpp fabric_endpoint.cpp ring_writer.cpp rings.cpp)
+add_library(landfall_rings STATIC udp_detours.cpp fabric_endpoint.cpp ring_writer.cpp rings.cpp)
 target_link_libraries(landfall_rings PUBLIC landfall_transport)
 
 # Only libfabric's headers: the engine loads the library when a job asks for it.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "transport/fabric/detours.hpp"
+#include "transport/fabric/udp_detours.hpp"
 #include "transport/udp/udp_endpoint.hpp"
 
 namespace landfall {
@@ -38,7 +38,7 @@ class FabricEndpoint {
   Rings& rings_;
   Uplink uplink_;
   UdpEndpoint protocol_;
-  Detours detours_;
+  UdpDetours detours_;
   std::vector<Probes> probes_;  ///< By peer.
 };
 

@@ -28,7 +28,7 @@ enum class Kind : std::uint8_t {
              ///< follows.
   status,    ///< Between the status threads of two engines: see Survey.
   inquiry,   ///< See Inquiries.
-  detour,    ///< See Detours. On a socket it carries a fabric's datagram, and on a fabric a hail.
+  detour,  ///< See UdpDetours. On a socket it carries a fabric's datagram, and on a fabric a hail.
 };
 
 enum Flag : std::uint8_t {

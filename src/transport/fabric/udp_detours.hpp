@@ -7,9 +7,9 @@ namespace landfall {
 
 /// Carries the datagrams of a fabric's dead link inside those of the lane's socket, on every card.
 /// Meanwhile it hails the peer on the fabric, and goes back once that is answered.
-class Detours {
+class UdpDetours {
  public:
-  Detours(const Node& node, Rings& rings, Egress& fabric, Egress& socket)
+  UdpDetours(const Node& node, Rings& rings, Egress& fabric, Egress& socket)
       : rings_(rings), fabric_(fabric), socket_(socket), are_possible_(node.job.rails > 1) {}
 
   /// A job of one card has no other to take over.

@@ -1,4 +1,4 @@
-#include "transport/fabric/detours.hpp"
+#include "transport/fabric/udp_detours.hpp"
 
 namespace landfall {
 namespace {
@@ -12,13 +12,13 @@ constexpr Duration kRenewalPeriod = std::chrono::seconds(5);
 
 }  // namespace
 
-void Detours::begin(int peer, Time now) {
+void UdpDetours::begin(int peer, Time now) {
   if (!are_possible_ || fabric_.has_detour(peer) || now < links_[peer].alive_until) return;
   fabric_.set_detour(peer, true);
   links_[peer].renew_at = now + kRenewalPeriod;
 }
 
-void Detours::send(const Outgoing& datagram, Time now) {
+void UdpDetours::send(const Outgoing& datagram, Time now) {
   std::vector<std::byte> bytes;
   append(bytes, bytes_of(datagram.sealed_header()));
   append(bytes, datagram.payload);
@@ -35,7 +35,7 @@ void Detours::send(const Outgoing& datagram, Time now) {
   post(datagram.peer, {now});
 }
 
-void Detours::on_hail(int peer, Bytes payload, Time now) {
+void UdpDetours::on_hail(int peer, Bytes payload, Time now) {
   const std::optional<Hail> hail = take<Hail>(payload);
   if (!hail) return;
   if (hail->is_answer == 0) return post(peer, {hail->sent, 1});
@@ -44,7 +44,7 @@ void Detours::on_hail(int peer, Bytes payload, Time now) {
   fabric_.set_detour(peer, false);
 }
 
-void Detours::post(int peer, const Hail& hail) {
+void UdpDetours::post(int peer, const Hail& hail) {
   fabric_.send(peer, {.kind = Kind::detour}, fabric_.keep(bytes_of(hail)));
 }
 
