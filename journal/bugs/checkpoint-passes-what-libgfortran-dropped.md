@@ -11,7 +11,7 @@ Only very large records gave an error. A formatted record that still waited was 
 
 The first fix forgot a file whose name was gone. A tester (a model) saw that a renamed file then passes, so `unlink` is now watched too.
 
-**Cost.** So it does for a program that saw such an error and went on, unless that deletes the file from Fortran, and for a write that libgfortran later repeated with success.
+**Cost.** So it does for a program that saw such an error and went on, unless that deletes the file from Fortran.
 
 **What is left.** [A loss before the watch begins, or in a closed unit of a static libgfortran.](output-lost-before-join-is-not-seen.md)
 

@@ -1,11 +1,14 @@
-# A Fortran write that failed, and was later repeated, ends the attempt
-
-**Open.** It is a cost of [watching those writes](checkpoint-passes-what-libgfortran-dropped.md). No fix has been built.
+# A Fortran write that failed, and was later repeated, ended the attempt
 
 **Found by** an independent tester (a model).
 
-**How it shows.** The disk is full for one `flush`, and libgfortran writes that line with the next. The file is whole, but the checkpoint fails. 0.5.0 let it pass.
+**How it showed.** The disk was full for one `flush`, and libgfortran wrote that line with the next. The file was whole, but the checkpoint failed. 0.5.0 let it pass.
 
-**Cause.** The watch knows only that a write has failed. It does not follow whether later ones have made up for it.
+**Cause.** [The watch](checkpoint-passes-what-libgfortran-dropped.md) knew only that a write had failed.
 
-**Test.** The expected failure `known.mended-fortran-write-ends-job`.
+**Fix.** It keeps the place and checksum of those bytes, and forgets the failure once a write has put them there.
+
+**A wrong guess.** That alone passed 17 wrong files in 200 random outages: libgfortran repeats a failed write with one stray byte at its end, unless new output has covered that. Such a repeat does not count.
+In 609 such outages no wrong file then passed, all 172 were refused, and so were 12 of the 437 whole ones.
+
+**Test.** `restart.dropped.Fortran`.

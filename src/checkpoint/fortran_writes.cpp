@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/elf_object.hpp"
+#include "checkpoint/disk/format.hpp"
 
 namespace landfall {
 namespace {
@@ -23,6 +24,23 @@ struct FailedWrite {
   int error;
   std::uint64_t device, inode;
   std::array<char, PATH_MAX> path;
+  // What has yet to be written.
+  off_t offset;
+  std::size_t count;  ///< SIZE_MAX once libgfortran has given up on some of it.
+  std::uint64_t checksum;
+
+  void await(off_t at, Bytes bytes) {
+    offset = at;
+    count = bytes.size();
+    checksum = disk::checksum_of(bytes);
+  }
+
+  bool is_repeated_in(off_t at, Bytes bytes) const {
+    // libgfortran counts a failure as -1 bytes written, and so repeats it with a stray one.
+    if (at + bytes.size() == offset + count + 1) return false;
+    return at <= offset && fits(offset - at, count, bytes.size()) &&
+           disk::checksum_of(bytes.subspan(offset - at, count)) == checksum;
+  }
 
   bool is_of(const struct stat& file) const {
     return device == file.st_dev && inode == file.st_ino;
@@ -35,17 +53,22 @@ FailedWrites of_libgfortran;
 FailedWrites of_mixed_objects;
 std::atomic<bool> has_more;  ///< Than `of_libgfortran` holds.
 
-void note_failure(FailedWrites& failures, int descriptor, int error) {
+void note_failure(FailedWrites& failures, int descriptor, Bytes bytes, int error) {
   struct stat file {};
-  if (error == EINTR || error == EBADF || descriptor == STDERR_FILENO ||
+  if (error == EINTR || error == EBADF || error == EFAULT || descriptor == STDERR_FILENO ||
       ::fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode) || file.st_nlink == 0)
     return;
+  const off_t at = ::lseek(descriptor, 0, SEEK_CUR);
+  for (FailedWrite& each : failures) {
+    if (each.state != FailedWrite::State::filled || !each.is_of(file)) continue;
+    if (each.is_repeated_in(at, bytes)) return each.await(at, bytes);
+    each.count = SIZE_MAX;
+    return;
+  }
   for (FailedWrite& each : failures) {
     auto state = FailedWrite::State::unused;
-    if (!each.state.compare_exchange_strong(state, FailedWrite::State::filling)) {
-      if (state == FailedWrite::State::filled && each.is_of(file)) return;
-      continue;
-    }
+    if (!each.state.compare_exchange_strong(state, FailedWrite::State::filling)) continue;
+    each.await(at, bytes);
     each.error = error;
     each.device = file.st_dev;
     each.inode = file.st_ino;
@@ -59,12 +82,23 @@ void note_failure(FailedWrites& failures, int descriptor, int error) {
   if (&failures == &of_libgfortran) has_more = true;
 }
 
+void note_success(FailedWrites& failures, int descriptor, Bytes bytes) {
+  for (FailedWrite& each : failures) {
+    if (struct stat file{};
+        each.state == FailedWrite::State::filled && ::fstat(descriptor, &file) == 0 &&
+        each.is_of(file) &&
+        each.is_repeated_in(::lseek(descriptor, 0, SEEK_CUR) - std::ssize(bytes), bytes))
+      each.state = FailedWrite::State::unused;
+  }
+}
+
 template <FailedWrites& Record>
 ssize_t watched_write(int descriptor, const void* bytes, std::size_t count) {
   const ssize_t result = ::write(descriptor, bytes, count);
-  if (result >= 0) return result;
   const int error = errno;
-  note_failure(Record, descriptor, error);
+  const auto* const start = static_cast<const std::byte*>(bytes);
+  if (result < 0) note_failure(Record, descriptor, {start, count}, error);
+  if (result > 0) note_success(Record, descriptor, {start, static_cast<std::size_t>(result)});
   errno = error;
   return result;
 }

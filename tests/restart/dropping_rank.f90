@@ -41,6 +41,13 @@ program dropping_rank
       write (unit, "(a)") repeat("x", 7000)
       call setrlimit(RLIMIT_FSIZE, limits)
       write (unit, "(i0)") saved()
+    else if (how == "mended" .or. how == "stray") then
+      open (newunit=unit, file="series", access="stream")
+      write (unit) "one"
+      flush (unit)
+      call setrlimit(RLIMIT_FSIZE, limits)
+      if (how == "mended") write (unit) "two"
+      record = saved()
     else
       open (newunit=unit, file="series", access="stream")
       do record = 1, 100000

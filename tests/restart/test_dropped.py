@@ -24,11 +24,16 @@ class Cxx(DroppingTest):
 class Fortran(DroppingTest):
     def test_what_libgfortran_could_not_write_ends_the_attempt(self):
         for linking, how in (("shared", "open"), ("shared", "closed"), ("shared", "within"),
-                             ("shared", "renamed"), ("static", "open"), ("static", "within")):
+                             ("shared", "renamed"), ("shared", "stray"),
+                             ("static", "open"), ("static", "within")):
             with self.subTest(linking=linking, how=how):
                 (self.folder / "series").unlink(missing_ok=True)
                 self.assertRegex(self.run_rank(f"{linking}_dropping_rank", how),
                                  "from step 1: .*series: an earlier write has failed")
+
+    def test_unless_it_has_made_up_for_that(self):
+        self.assertNotIn("restart 1", self.run_rank("shared_dropping_rank", "mended"))
+        self.assertEqual((self.folder / "series").read_text(), "onetwo")
 
     def test_unless_the_file_was_deleted(self):
         self.assertNotIn("restart 1", self.run_rank("shared_dropping_rank", "deleted"))
