@@ -247,6 +247,6 @@ endif()
 add_restart_tests(cards OneDead AllDead FastestDead Ipv6)
 add_test(NAME restart.model_of_votes
          COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/model_of_votes.py)
-set_tests_properties(restart.model_of_votes PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 300)
+set_tests_properties(restart.model_of_votes PROPERTIES LABELS "sim;no-sanitizer" TIMEOUT 900)
 add_subdirectory(sim)
 add_subdirectory(disk_sim)

@@ -8,6 +8,7 @@ changes nothing but ballots. To lend its vote, a launcher leaves its plan too.
     model_of_votes.py NODES SPARES TWINS ATTEMPTS DEATHS [RULE]
 """
 
+import functools
 import itertools
 import sys
 from typing import NamedTuple
@@ -19,6 +20,8 @@ RULES = {
     "hasty": "the old voters are dropped before all members have the new ones",
     "forgetful": "an inherited vote counts whatever its holders took part in",
     "generous": "a vote that is lent to one plan still counts for another",
+    "hearsay": "of two nodes, an inherited vote counts on the mere news of its last attempt",
+    "trusting": "a successor speaks for its attempt though the other node may cast its vote",
 }
 
 
@@ -31,6 +34,9 @@ class Launcher(NamedTuple):
     started: int = 0  # The same, for all holders of its vote, or the last that it was lent to.
     before_loan: int = -1  # What `started` was until then.
     born: int = 0  # An heir is no member of the plans up to this one.
+    ran: tuple = ()  # The last plan that an earlier holder started, and the roll's version then.
+    has_proxy: bool = False  # That holder has left in good order, as one of two.
+    proxy: int = -1  # The vote of the other of two members, which has done so.
 
 
 def electorates(launchers, members):
@@ -44,22 +50,61 @@ def electorates(launchers, members):
         yield from itertools.combinations(votes, len(votes) - 1 + len(votes) % 2)
 
 
-def has_enough(rule, members, lenders, spares):
+def newest_known(rule, members, lenders):
+    """Or the attempt for which successors speak, as in list_successors."""
+    present = (*members, *lenders)
+    known = max(each.history for each in present)
+    last = max(each.started for each in present)
+    if last == known:
+        return known
+    version, _ = max(each.roll for each in present)
+    heirs = [each for each in present
+             if each.ran and each.ran[0] == last and each.ran[1] <= version]
+    needs_all = rule != "trusting" and any(
+        each.has_proxy and each.started == last for each in present)
+    return last if len(heirs) >= (len(members) if needs_all else 1) else known
+
+
+def news(rule, launchers, members, lenders):
+    """As in lacks_witness, only a member's or a lender's word counts."""
+    return max(newest_known(rule, members, lenders),
+               *(each.history if rule == "hearsay" else 0 for each in launchers))
+
+
+def has_enough(rule, launchers, members, lenders, spares):
     if rule == "ranks":
         return sum(bool(each.roll[1]) for each in members) > spares
-    known = max(each.history for each in members)
+    known = newest_known(rule, members, lenders)
+    heard = news(rule, launchers, members, lenders) if rule == "hearsay" else known
     cast = {each.vote for each in (*members, *lenders)
-            if each.started <= known or rule == "forgetful"}
-    _, roll = max(each.roll for each in members)
+            if each.started <= (heard if each.ran[:1] == (each.started,) else known)
+            or rule == "forgetful"}
+    cast.update(each.proxy for each in members if each.accepted == each.history == known)
+    _, roll = max(each.roll for each in (*members, *lenders))
     return bool(roll) and all(2 * len(cast.intersection(voters)) > len(voters) for voters in roll)
 
 
+def deaths_of(launchers, plans, index):
+    """Its successor inherits the vote. As in list_proxies, so may the other of two members."""
+    each = launchers[index]
+    heir = Launcher(each.rank, each.vote, started=each.started, born=len(plans),
+                    ran=(each.history, each.roll[0]) if each.history else each.ran,
+                    has_proxy=each.has_proxy)
+    after = (*launchers[:index], heir, *launchers[index + 1:])
+    yield after
+    members, _ = plans[each.history - 1]
+    if len(members) == 2 and each.accepted == each.history > 0:
+        others = [i for i in members if after[i].history == each.history]
+        yield changed(changed(after, others, proxy=each.vote), [index], has_proxy=True)
+
+
+@functools.lru_cache(1 << 16)
 def least_loans(rule, launchers, members, spares):
     """Each smallest set of others whose votes would be enough for these members."""
     others = [index for index in range(len(launchers)) if index not in members]
     for size in range(len(others) + 1):
         loans = [lenders for lenders in itertools.combinations(others, size)
-                 if has_enough(rule, [launchers[i] for i in members],
+                 if has_enough(rule, launchers, [launchers[i] for i in members],
                                [launchers[i] for i in lenders], spares)]
         if loans:
             return loans
@@ -94,7 +139,8 @@ def successors(rule, state, nodes, spares, most_plans):
             each = launchers[index]
             if each.accepted == ballot and each.history < ballot:
                 yield (changed(launchers, [index], history=ballot, roll=max(each.roll, roll),
-                               started=max(each.started, ballot)), plans, ran, deaths)
+                               started=max(each.started, ballot), ran=(), has_proxy=False,
+                               proxy=-1), plans, ran, deaths)
         if any(max(launchers[i].history, launchers[i].born) < ballot < launchers[i].accepted
                for i in members):
             for index, each in enumerate(launchers):
@@ -109,9 +155,9 @@ def successors(rule, state, nodes, spares, most_plans):
                 yield changed(launchers, [index], roll=kept), plans, ran, deaths
         for amended in amendments(rule, launchers, ballot, members):
             yield changed(launchers, members[:1], roll=amended), plans, ran, deaths
-    for index, each in enumerate(launchers if deaths else ()):
-        heir = Launcher(each.rank, each.vote, started=each.started, born=len(plans))
-        yield (*launchers[:index], heir, *launchers[index + 1:]), plans, ran, deaths - 1
+    for index in range(len(launchers) if deaths else 0):
+        for after in deaths_of(launchers, plans, index):
+            yield after, plans, ran, deaths - 1
     for members in itertools.combinations(range(len(launchers)), nodes):
         chosen = [launchers[index] for index in members]
         if len({each.rank for each in chosen}) < nodes:
@@ -121,12 +167,14 @@ def successors(rule, state, nodes, spares, most_plans):
         for (ballot, (others, _)), lenders in itertools.product(enumerate(plans, 1), loans):
             if all(launchers[i].accepted == ballot and i not in members + lenders for i in others):
                 raise AssertionError(f"{members} run beside {others}")
-        if max(each.history for each in chosen) < ran:
+        if any(news(rule, launchers, chosen, [launchers[i] for i in lenders]) < ran
+               for lenders in loans):
             raise AssertionError(f"{members} have not heard of attempt {ran}")
         if len(plans) == most_plans:
             continue
         for first, lenders in itertools.product(range(nodes), loans):
-            plan = members[first:] + members[:first], max(each.roll for each in chosen)
+            roll = max(launchers[index].roll for index in members + lenders)
+            plan = members[first:] + members[:first], roll
             after = changed(launchers, members + lenders, accepted=len(plans) + 1)
             for index in lenders if rule != "generous" else ():
                 after = changed(after, [index], started=len(plans) + 1,
@@ -161,15 +209,15 @@ def search(nodes, spares, twins, attempts, deaths, rule="roll"):
 
 def check():
     """The rule is safe, and the search finds fault with each of the others."""
-    for size in ((2, 0, 1, 3, 1), (2, 1, 1, 2, 1)):
-        results = {rule: search(*size, rule) for rule in RULES}
-        print(size, results)
-        assert results["roll"][1] == 0
-        yield from (rule for rule, (_, unsafe) in results.items() if unsafe)
+    for size in ((2, 0, 1, 3, 1), (2, 1, 1, 2, 1), (2, 0, 2, 2, 1)):
+        assert search(*size)[1] == 0, size
+    for rule in set(RULES) - {"roll"}:
+        size = (2, 0, 2, 2, 1) if rule in ("hearsay", "trusting") else (2, 0, 1, 3, 1)
+        assert search(*size, rule)[1] > 0, rule
 
 
 if __name__ == "__main__":
     if len(sys.argv) == 1:
-        assert set(check()) == set(RULES) - {"roll"}
+        check()
     else:
         print("%d states, %d unsafe placements" % search(*map(int, sys.argv[1:6]), *sys.argv[6:]))

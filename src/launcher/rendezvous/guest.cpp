@@ -30,7 +30,7 @@ Guest::Guest(Party party, Meeting meeting, EventLoop& loop)
       ticket_(draw_ticket()) {}
 
 Guest::~Guest() {
-  if (started_ && connection_) Pulse::stop(*connection_);
+  if (started_ && connection_) LinePulse::stop(*connection_);
 }
 
 Time Guest::give_up_time() const {

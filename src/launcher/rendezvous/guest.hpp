@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "launcher/rendezvous/endpoint.hpp"
-#include "launcher/rendezvous/pulse.hpp"
+#include "launcher/rendezvous/line_pulse.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "launcher/rendezvous/switchboard.hpp"
 
@@ -43,7 +43,7 @@ class Guest final : public Rendezvous {
   EventLoop& loop_;
   Switchboard switchboard_;
   std::optional<TlsConnection> connection_;
-  Pulse pulse_;
+  LinePulse pulse_;
   Time next_pulse_ = kNever;
   std::vector<IpAddress> detours_;
   /// It replaces `connection_` only once it has got through, since the network may only be slow.

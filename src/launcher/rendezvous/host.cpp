@@ -20,7 +20,7 @@ Host::Host(const Party& party, const std::optional<Meeting>& meeting, EventLoop&
 
 Host::~Host() {
   for (Caller& caller : callers_) {
-    if (caller.node) Pulse::stop(caller.connection);
+    if (caller.node) LinePulse::stop(caller.connection);
   }
 }
 

@@ -5,7 +5,7 @@
 
 #include "launcher/rendezvous/endpoint.hpp"
 #include "launcher/rendezvous/hub.hpp"
-#include "launcher/rendezvous/pulse.hpp"
+#include "launcher/rendezvous/line_pulse.hpp"
 #include "launcher/rendezvous/switchboard.hpp"
 
 namespace landfall {
@@ -32,7 +32,7 @@ class Host final : public Rendezvous {
     std::optional<int> node{};  ///< Once it has been admitted.
     bool is_replaced = false;   ///< By a newer call of its node.
     std::string ticket{};
-    Pulse pulse{};
+    LinePulse pulse{};
   };
 
   /// Returns whether to keep the connection.

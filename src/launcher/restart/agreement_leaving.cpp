@@ -177,7 +177,8 @@ void AttemptAgreement::wait_to_leave() {
   // If a spare exited before the others had their signals, they would wait for its successor.
   const bool is_early = is_needless && will.heir.incarnation == 0 && self_.run != 0 &&
                         awake_ < told_to_end_at_ + kShutdownSpread;
-  const bool stays = is_needed || is_early || (will.is_stranded && !is_overdue);
+  const bool stays =
+      is_needed || is_early || ((will.is_stranded || !self_.is_recorded()) && !is_overdue);
   if (!will.is_settled || (stays && !job_ends)) return;
   leaves_with_all_ = all_leave;
   end(LauncherPhase::left, "");
@@ -191,8 +192,9 @@ Voters AttemptAgreement::list_proxies() const {
   const auto is_a_third = [&](std::uint64_t heir) {
     return heir != 0 && heir != self_.incarnation;
   };
-  if (other.phase != LauncherPhase::left || !other.is_leaving || other.tag != self_.history.tag ||
-      is_a_third(other.will.heir.incarnation) ||
+  const Vote& lasting = other.is_recorded() ? other.vote : other.recorded;
+  if (other.phase != LauncherPhase::left || lasting.proxy != self_.incarnation ||
+      other.tag != self_.history.tag || is_a_third(other.will.heir.incarnation) ||
       std::ranges::any_of(other.will.passed_over, is_a_third))
     return {};
   return {{other.launcher, other.vote.id}};
@@ -200,8 +202,7 @@ Voters AttemptAgreement::list_proxies() const {
 
 std::optional<LauncherId> AttemptAgreement::heir() const {
   const Will& will = self_.will;
-  if (self_.phase != LauncherPhase::idle || will.is_settled || will.heir.incarnation == 0)
-    return std::nullopt;
+  if (!self_.may_hand_on() || will.is_settled || will.heir.incarnation == 0) return std::nullopt;
   return will.heir;
 }
 
@@ -221,7 +222,7 @@ bool AttemptAgreement::may_inherit_from(const LauncherId& id) const {
   const Peer& leaver = roster_[id];
   return !self_.is_leaving && !is_final(self_.phase) && !leaver.has_exited() && !leaver.is_silent &&
          (leaver.status.run == self_.run || self_.has_returned_to(leaver.status.run)) &&
-         leaver.status.phase == LauncherPhase::idle && leaver.status.will.heir == self_.id();
+         leaver.status.may_hand_on() && leaver.status.will.heir == self_.id();
 }
 
 void AttemptAgreement::note_inheritance(const LauncherId& from, std::vector<Holding> holdings) {

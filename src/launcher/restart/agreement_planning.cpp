@@ -251,6 +251,11 @@ void AttemptAgreement::do_without_memory(Prospect& loss, const Launchers& idle) 
   const Duration waited = awake_ - *lost_since_;
   // After a cut, holders are not all heard again at once.
   if (has_disk(idle) && waited < rules_.silence) return;
+  const auto lives = [&](const Member& each) {
+    return !roster_[each.id()].is_present && !roster_[each.id()].has_exited() &&
+           is_heard_by_others(each);
+  };
+  if (waited < rules_.patience && std::ranges::any_of(last_members_, lives)) return hold_wait();
   const bool may_return =
       waited < kSettling || std::ranges::any_of(roster_.all(), [](const auto& each) {
         return !each.second.is_present && !each.second.has_exited();
@@ -436,7 +441,9 @@ void AttemptAgreement::await_members() {
                    roster_[plan_.members.front().id()].status.history.tag == plan_.tag;
   // A follower that gets node 0 must first connect with the other followers.
   const Duration to_connect = (launchers() - roster_.succession().standing()) * kHandshakeShare;
-  bool is_refused = awake_ - phase_since_ >= rules_.silence + kCallingAgain + to_connect ||
+  await_records();
+  bool is_refused = awake_ - std::max(phase_since_, record_awaited_at_) >=
+                        rules_.silence + kCallingAgain + to_connect ||
                     self_.interrupted || self_.is_leaving;
   const auto await = [&](const Member& each, bool has_accepted) {
     const Peer& peer = roster_[each.id()];

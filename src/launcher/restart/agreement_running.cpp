@@ -186,7 +186,7 @@ void AttemptAgreement::await_outcome() {
   } else if (!self_.history.has_succeeded && self_.is_leaving &&
              (hears_a_member_that_stays() || (!may_hear && first_places.contains(Fate::unknown)))) {
     // Otherwise it stays, so that the spares learn how the job has ended.
-    end(LauncherPhase::left, "");
+    wait_to_leave();
   } else if (may_hear) {
     return;
   } else if (baffled != nullptr && self_.history.has_succeeded) {
@@ -210,11 +210,15 @@ std::string AttemptAgreement::trouble_with(int place) const {
   const Status& status = roster_[member.id()].status;
   const bool is_in = status.tag == plan_.tag && (status.phase == LauncherPhase::accepted ||
                                                  status.phase == LauncherPhase::running);
-  if (!is_in && status.history.tag == plan_.tag && !status.cause.empty()) return status.cause;
+  const std::string exit = fmt::format("node {} has dropped out of the attempt", place);
+  if (!is_in && status.history.tag == plan_.tag && !status.cause.empty()) {
+    const bool hands_on = status.is_leaving && status.phase == LauncherPhase::done;
+    return hands_on ? status.cause + "; " + exit : status.cause;
+  }
   if (roster_[member.id()].is_gone) {
     return fmt::format("the launcher of node {} is gone", place);
   }
-  if (!is_in) return fmt::format("node {} has dropped out of the attempt", place);
+  if (!is_in) return exit;
   return fmt::format("the launcher of node {} was silent for {}", place,
                      format_duration(rules_.silence));
 }

@@ -121,11 +121,13 @@ void AttemptAgreement::inform_successor() {
   Vote& vote = self_.vote;
   const History& history = self_.history;
   if (history.ballot == 0) return;
-  const bool may_be_finished =
-      progress_ == RankProgress::left || history.has_succeeded || history.ranks_have_left;
+  const bool may_be_finished = (progress_ == RankProgress::left && !may_rerun_) ||
+                               history.has_succeeded || history.ranks_have_left;
   vote.ran = may_restart() && !may_be_finished ? history.ballot : 0;
   vote.restarts = history.restarts;
   vote.roll = self_.roll->version();
+  const bool leaves_pair = self_.is_leaving && last_members_.size() == 2;
+  vote.proxy = leaves_pair ? last_members_[1 - history.place].incarnation : 0;
 }
 
 /// A follower may have to take the word of coordinators that are as new as itself.

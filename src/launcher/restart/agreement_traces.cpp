@@ -17,7 +17,21 @@ constexpr Duration kLongestRecording = std::chrono::seconds(30);
 }  // namespace
 
 void AttemptAgreement::note_recorded(const Vote& vote) {
-  has_news_ |= std::exchange(self_.recorded, vote) != vote;
+  if (std::exchange(self_.recorded, vote) == vote) return;
+  has_news_ = true;
+  recorded_at_ = awake_;
+}
+
+/// The plan gets that time too, since the next would only have to be recorded again.
+void AttemptAgreement::await_records() {
+  bool awaits = false;
+  for (const Peer* each : roster_.present()) {
+    const Status& status = each->status;
+    if (status.tag != plan_.tag) continue;
+    awaits |= !status.is_recorded();
+    if (status.outlook.awaits_record) record_awaited_at_ = awake_;
+  }
+  self_.outlook.awaits_record = awaits;
 }
 
 bool AttemptAgreement::has_hung_disk() const { return awake_ - recorded_at_ > kLongestRecording; }
@@ -27,8 +41,8 @@ void AttemptAgreement::note_stored(const Checkpoint& stored) {
   self_.trace.has_folder |= stored.has_folder;
 }
 
-void AttemptAgreement::hear_trace(const Trace& other) {
-  Trace& trace = self_.trace;
+void AttemptAgreement::hear_trace(const RunTrace& other) {
+  RunTrace& trace = self_.trace;
   if (other.run != trace.run) return;
   trace.ended = std::max(trace.ended, other.ended);
   trace.names.insert(other.names.begin(), other.names.end());
@@ -40,7 +54,7 @@ void AttemptAgreement::keep_trace() {
   if (self_.is_recorded() || progress_ != RankProgress::forming ||
       self_.phase > LauncherPhase::running)
     recorded_at_ = awake_;
-  Trace& trace = self_.trace;
+  RunTrace& trace = self_.trace;
   if (self_.run == 0) return;
   if (trace.run != self_.run) trace = {self_.run};
   trace.ballot = std::max(trace.ballot, self_.newest_ballot);
@@ -56,7 +70,7 @@ void AttemptAgreement::keep_trace() {
 
 /// Machines that have missed the end of the run learn of it from those that the next run meets.
 bool AttemptAgreement::leaves_trace() const {
-  const Trace& trace = self_.trace;
+  const RunTrace& trace = self_.trace;
   if (self_.run == 0) return !self_.cause.starts_with(kLostRun);
   if (!trace.has_ended()) return true;
   const auto may_have_missed_it = [](const auto& each) {
@@ -77,14 +91,14 @@ bool AttemptAgreement::has_disk(const Launchers& idle) const {
 void AttemptAgreement::heed_traces(Prospect& first) const {
   std::map<std::uint64_t, std::uint32_t> ended;
   for (const auto& [id, peer] : roster_.all()) {
-    const Trace& trace = peer.status.trace;
+    const RunTrace& trace = peer.status.trace;
     ended[trace.run] = std::max(ended[trace.run], trace.ended);
   }
   std::set<std::uint64_t> names;
   std::set<int> successors;
   bool has_folder = rules_.has_disk;
   for (const auto& [id, peer] : roster_.all()) {
-    const Trace& trace = peer.status.trace;
+    const RunTrace& trace = peer.status.trace;
     if (peer.status.run != 0 || trace.ballot <= ended[trace.run]) continue;
     names.insert(trace.names.begin(), trace.names.end());
     has_folder |= trace.has_folder;

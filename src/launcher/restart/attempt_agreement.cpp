@@ -91,11 +91,11 @@ void AttemptAgreement::receive(Status status) {
   note_fate(news);
   self_.proxies.merge(list_proxies());
   pardon_leavers();
+  // Missing pieces may be on their way to an heir, whose news may follow the leaver's last word.
+  if (news.is_leaving) lost_since_.reset();
   if (news.run == self_.run) {
     if (news.run != 0) join_run(news.run, news.roll);
     self_.input = std::max(self_.input, news.input);
-    // Missing pieces may be on their way to an heir, whose news may follow the leaver's last word.
-    if (news.is_leaving) lost_since_.reset();
     if (const LauncherId& heir = news.will.heir;
         heir.incarnation != 0 && !roster_[heir].has_exited())
       holders_[heir.incarnation] = self_.newest_ballot;

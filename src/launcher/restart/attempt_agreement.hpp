@@ -59,7 +59,7 @@ struct Credentials {
   std::uint64_t incarnation = 0;
   Vote inherited{};      ///< From a predecessor that is proved dead.
   bool vouches = false;  ///< As in Status.
-  Trace trace{};
+  RunTrace trace{};
 };
 
 /// One launcher's part in deciding who runs each attempt, and from which checkpoint. It owns no
@@ -102,6 +102,8 @@ class AttemptAgreement {
 
   // About the attempt here, while the phase is `running` or `ending`.
   void note_progress(RankProgress progress) { progress_ = progress; }
+  /// Their last Job had LANDFALL_RERUN.
+  void note_may_rerun(bool may_rerun) { may_rerun_ = may_rerun; }
   /// `steps` grows with each step of any rank here.
   void note_pace(std::uint64_t steps, double steps_per_second);
   /// This time does not count towards --step-timeout.
@@ -283,8 +285,9 @@ class AttemptAgreement {
   void wait_to_leave();
   Voters list_proxies() const;
 
-  void hear_trace(const Trace& other);
+  void hear_trace(const RunTrace& other);
   void keep_trace();
+  void await_records();
   bool has_disk(const Launchers& idle) const;
   void heed_traces(Prospect& first) const;
 
@@ -322,6 +325,7 @@ class AttemptAgreement {
   bool has_news_ = true;
   bool job_has_failed_ = false;
   bool has_stopped_to_move_ = false;  ///< In the attempt of the history.
+  bool may_rerun_ = false;
   bool leaves_with_all_ = false;
   bool is_input_repeatable_ = true;
   bool was_cut_ = false;  ///< In this wait, holders have been missing or the data network down.
@@ -343,6 +347,7 @@ class AttemptAgreement {
   std::optional<Duration> held_at_;
   std::optional<Duration> other_run_at_;
   Duration recorded_at_{};
+  Duration record_awaited_at_{};
   Duration offered_at_{};
   Duration stepped_at_{};
   std::map<std::uint32_t, Sighting> sightings_;  ///< By ballot.

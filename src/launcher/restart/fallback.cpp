@@ -13,13 +13,17 @@ std::vector<const Status*> list_successors(const std::vector<const Status*>& idl
       last = std::max({last, each->vote.started, each->newest_ballot});
   }
   std::vector<const Status*> successors;
+  bool needs_all = false;
   for (const Status* each : idle) {
     if (each->known_ballot() >= last) return {};
     const Vote& vote = each->vote;
     if (vote.run == veteran->run && vote.ran == last && vote.roll <= veteran->roll->version())
       successors.push_back(each);
+    // Its ranks may have finished, or a member that is not heard may cast its vote.
+    needs_all |=
+        vote.run == veteran->run && vote.started == last && (vote.ran != last || vote.proxy != 0);
   }
-  if (std::ssize(successors) < places) successors.clear();
+  if (needs_all && std::ssize(successors) < places) successors.clear();
   return successors;
 }
 
@@ -36,8 +40,10 @@ Prospect plan_without_memory(const Prospect& loss, const std::vector<const Statu
   for (const Status* each : successors) {
     theirs.ballot = each->vote.ran;
     theirs.restarts = each->vote.restarts;
-    const Trace& trace = each->trace;
-    if (trace.run == each->vote.run) theirs.stored.names.merge(std::set(trace.names));
+  }
+  for (const Status* each : idle) {
+    if (!successors.empty() && each->trace.run == successors.front()->vote.run)
+      theirs.stored.names.merge(std::set(each->trace.names));
   }
   for (const Status* each : idle) {
     forget(copies.emplace_back(*each).history);

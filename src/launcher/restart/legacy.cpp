@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/utsname.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <set>
@@ -10,6 +11,7 @@
 
 #include "base/bytes.hpp"
 #include "base/hash.hpp"
+#include "base/log.hpp"
 
 namespace landfall {
 namespace {
@@ -67,13 +69,13 @@ Legacy::Legacy(const Meeting& meeting, int launcher, Time now)
 
 Vote Legacy::vote() const { return vote_in(vote_.text()); }
 
-std::string Legacy::line_of(const Trace& trace) const {
+std::string Legacy::line_of(const RunTrace& trace) const {
   return fmt::format("{} {} {} {} {:d} {};\n", token_, trace.run, trace.ballot, trace.ended,
                      trace.has_folder, fmt::join(trace.names, " "));
 }
 
-Trace Legacy::trace() const {
-  Trace trace;
+RunTrace Legacy::trace() const {
+  RunTrace trace;
   std::istringstream line(trace_.text());
   if (std::uint64_t token = 0; !(line >> token) || token != token_) return trace;
   line >> trace.run >> trace.ballot >> trace.ended >> trace.has_folder;
@@ -81,7 +83,7 @@ Trace Legacy::trace() const {
   return trace;
 }
 
-void Legacy::keep(const Trace& trace) {
+void Legacy::keep(const RunTrace& trace) {
   trace_.write(trace.run == 0 ? "" : line_of(trace) + directory_);
   trace_.copy_to_disk();
 }
@@ -100,10 +102,10 @@ void Legacy::advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_st
       have_ranks_started || (status.run != 0 && status.phase == LauncherPhase::idle);
   if (has_begun || find_recorded().run != 0) vote_.copy_to_disk();
   agreement.note_recorded(find_recorded());
-  if (agreement.has_hung_disk()) {
-    throw Error(Code::startup,
-                "this launcher leaves, since it cannot write its vote to /var/tmp; the others go "
-                "on if they can");
+  if (agreement.has_hung_disk() && !std::exchange(has_given_up_, true)) {
+    log_without_waiting(
+        format_log_line("cannot write this launcher's vote to /var/tmp; it ends as at a shutdown"));
+    ::kill(::getpid(), SIGTERM);
   }
 
   if (now >= next_look_ || !trace_.text().starts_with(line_of(status.trace))) {

@@ -14,23 +14,24 @@ class Legacy {
 
   // At first the predecessor's, or those of no run.
   Vote vote() const;
-  Trace trace() const;
+  RunTrace trace() const;
 
-  /// Before any other launcher hears the agreement's status. Throws if the local disk has hung.
+  /// Before any other launcher hears the agreement's status. Raises SIGTERM if the disk has hung.
   void advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_started, Time now);
   /// Before a checkpoint can be confirmed.
-  void keep(const Trace& trace);
+  void keep(const RunTrace& trace);
   /// Drops what no successor can have a use for.
   void close(const AttemptAgreement& agreement);
 
  private:
-  std::string line_of(const Trace& trace) const;
+  std::string line_of(const RunTrace& trace) const;
 
   KeptNote vote_;
-  KeptNote trace_;         ///< A line for the Trace, and then the directory.
+  KeptNote trace_;         ///< A line for the RunTrace, and then the directory.
   std::uint64_t token_;    ///< A hash. It stays out of the names of files, which other users see.
   std::string directory_;  ///< Packed.
   Time next_look_;         ///< At the directory.
+  bool has_given_up_ = false;
 };
 
 }  // namespace landfall

@@ -33,7 +33,7 @@ Checkpoint choose_base(const std::vector<const Status*>& idle);
 Prospect plan_attempt(const std::vector<const Status*>& idle, int places, int spares,
                       const std::vector<Member>& previous);
 
-/// Those with the votes of the last attempt's members, if all of these are dead, none has an heir
+/// Those with the votes of the last attempt's members, if no member or heir is
 /// here, and their roll is known. Otherwise none.
 std::vector<const Status*> list_successors(const std::vector<const Status*>& idle, int places);
 

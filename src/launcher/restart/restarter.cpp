@@ -106,7 +106,7 @@ class Restarter {
                     .incarnation = draw_incarnation(),
                     .inherited = legacy_ ? legacy_->vote() : Vote{},
                     .vouches = launch.restarts.predecessor_is_dead,
-                    .trace = legacy_ ? legacy_->trace() : Trace{}},
+                    .trace = legacy_ ? legacy_->trace() : RunTrace{}},
                    launch.seat ? launch.seat->run : RunId{}, clock_now()),
         input_(settings.startup_timeout, meeting ? kShutdownSpread : 0s),
         checkpoints_(launch.layout, rules_.places, input_) {

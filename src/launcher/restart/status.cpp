@@ -16,8 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_passed, is_sh
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, copy_of, has_folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, origin, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started, ran, restarts, roll)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trace, run, ballot, ended, names, has_folder)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started, ran, restarts, roll, proxy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunTrace, run, ballot, ended, names, has_folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, addresses, port, kind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, allows_move, oldest_ranks,
                                    is_outvoted, members_know, is_on_hold, awaits_other_run,
-                                   is_outage, advice, last_words, targets, survey)
+                                   awaits_record, is_outage, advice, last_words, targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, is_stranded, offers,
                                    all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,

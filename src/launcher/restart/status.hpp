@@ -247,6 +247,7 @@ struct Outlook {
   // Between attempts.
   bool is_on_hold = false;        ///< This time does not count towards giving up.
   bool awaits_other_run = false;  ///< The same, for launchers that have joined no run.
+  bool awaits_record = false;     ///< One that has accepted its plan is writing that to its disk.
   bool is_outage = false;
   std::string advice;
   LastWords last_words;  ///< For when the wait ends. Empty if nothing is in the way of a plan.
@@ -266,7 +267,7 @@ struct Will {
 };
 
 /// What a machine remembers of the last run with this run id, even once its launcher is dead.
-struct Trace {
+struct RunTrace {
   std::uint64_t run = 0;
   std::uint32_t ballot = 0;  ///< Of its newest attempt.
   /// Of the last attempt after which a launcher has told the user that the run was over.
@@ -301,7 +302,7 @@ struct Status {
   Vote vote;
   Vote
       recorded;  ///< The oldest state of that vote that a successor may find after a crash, if any.
-  Trace trace;
+  RunTrace trace;
   Voters proxies;  ///< The vote of the other of two members, if that has left in good order.
   std::shared_ptr<const Roll> roll = std::make_shared<Roll>();  ///< The newest it has heard of.
   bool vouches = false;  ///< The operator has said that every replaced launcher is dead.

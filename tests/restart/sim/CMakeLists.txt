@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 add_library(restart_simulator OBJECT faults.cpp judge.cpp main.cpp program.cpp shutdowns.cpp
-                                     slowness.cpp world.cpp)
+                                     disks.cpp slowness.cpp world.cpp)
 target_link_libraries(restart_simulator PUBLIC landfall_attempts CLI11::CLI11)
 
 add_executable(simulate-restarts)
@@ -40,6 +40,20 @@ set_tests_properties(restart.simulator restart.simulator.twins restart.simulator
                      restart.simulator.rolling restart.simulator.followers.rolling
                      restart.simulator.followers.data restart.simulator.coordinators PROPERTIES
                      LABELS "sim;no-tsan" TIMEOUT 300)
+
+foreach(variant IN ITEMS general twins "general;--followers;--shutdowns")
+  string(REPLACE ";--" . name "restart.simulator.disks.${variant}")
+  add_test(NAME ${name}
+           COMMAND simulate-restarts --disks --theme ${variant} --count $<IF:$<CONFIG:Sanitize>,8,200>)
+  set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+endforeach()
+
+# A holder that only the planner misses, and pieces that are on their way to successors.
+add_test(NAME restart.simulator.disks.unheard_holder COMMAND simulate-restarts --disks --seed 248)
+foreach(seed 403 1123)
+  add_test(NAME restart.simulator.disks.late_heir_${seed}
+           COMMAND simulate-restarts --disks --theme rolling --seed ${seed})
+endforeach()
 
 # The first seeds do not reach three of the planted bugs below, so the product must also pass those that do.
 add_test(NAME restart.simulator.reboots COMMAND simulate-restarts --seed 15000 --count 500)
@@ -152,6 +166,10 @@ plant_in_launcher(handing_on_is_not_awaited "P8: a job that could" attempt_agree
                   "if (news.is_leaving)" "if (false)" --shutdowns)
 plant_in_launcher(successors_are_not_awaited "P8: a job that could" agreement_leaving.cpp
                   "std::ssize(told) == launchers()" "true" --theme rolling)
+
+# These show only where machines have disks.
+plant_in_launcher(traces_are_ignored "P8: began afresh" agreement_traces.cpp
+                  "if (names.empty()) return" "if (true) return" --disks)
 
 # These show only where machines are slow, or ranks hang.
 plant_in_launcher(useless_moves_are_repeated "move: one that" agreement_pace.cpp

@@ -253,6 +253,20 @@ TEST(Interrupts, OfAReturnedFollowerEndNoOther) {
     EXPECT_EQ(job.phase(each), LauncherPhase::idle) << each;
 }
 
+TEST(Shutdowns, AfterTheRanksHaveLeftKeepTheCheckpointForARestart) {
+  Job job(5, false, 3, 2);
+  for (const int rank : {1, 2}) {
+    job.launchers[rank].note_shutdown();
+    job.fail(rank, {.stored = kSaved,
+                    .holdings = {{kSaved.id, rank, {rank, rank - 1}}},
+                    .ranks_have_left = true});
+  }
+  for (const int rank : {1, 2}) shut_down(job, rank);
+  fail_with_checkpoint(job, 0);
+  job.run_for(10s);
+  EXPECT_EQ(job.launchers[0].plan().base.step, kSaved.step) << job.launchers[0].status().cause;
+}
+
 TEST(Interrupts, OfAnHeirLetItHandOnItsPieces) {
   Job job(5);
   job.launchers[1].note_shutdown();
@@ -308,6 +322,26 @@ TEST(LoneSpares, LetTheMembersSuccessorsGoBackToTheDisk) {
   EXPECT_EQ(job.launchers[4].plan().restarts, 1);
 }
 
+TEST(LoneSpares, StandInForAMemberThatHasNoSuccessor) {
+  for (const int places : {2, 3}) {
+    Job job(5, false, places, 1);
+    job.rules.has_disk = true;
+    for (int rank = 0; rank < places; ++rank) job.kill(rank);
+    for (int rank = 1; rank < places; ++rank) job.boot_successor(rank);
+    job.run_for(20s);
+    EXPECT_EQ(job.phase(places), LauncherPhase::running) << places;
+  }
+}
+
+/// The hash of an unnamed job's name is 0.
+TEST(LoneSpares, LetNoJobBeginAfreshThatHasHadACheckpoint) {
+  Job job(5);
+  const Checkpoint saved{.id = {1, 1}, .names = {0, 7}};
+  job.launchers[1].note_stored(saved);
+  replace_members(job);
+  EXPECT_EQ(job.launchers[4].plan().base.names, saved.names);
+}
+
 TEST(LoneSpares, GiveThemNoRestartBeyondTheLast) {
   Job job(1);
   for (int rank = 0; rank < 3; ++rank) job.fail(rank);
@@ -322,6 +356,15 @@ TEST(LoneSpares, LetNoJobRunAgainWhoseRanksHadLeft) {
   job.run_for(10ms);
   replace_members(job);
   EXPECT_EQ(job.phase(4), LauncherPhase::idle);
+}
+
+TEST(LoneSpares, LetAScriptGoOnThatMayRerunItsJobs) {
+  Job job(5);
+  job.launchers[1].note_may_rerun(true);
+  job.launchers[1].note_progress(RankProgress::left);
+  job.run_for(10ms);
+  replace_members(job);
+  EXPECT_EQ(job.phase(4), LauncherPhase::running);
 }
 
 /// Launcher 1 of two has left in good order. A spare has died before.
@@ -395,6 +438,37 @@ TEST(KnownIssues, ACheckpointThatAllSurvivorsStoredHidesTheOneBefore) {
   survivor.history = {.ballot = 2, .stored = later};
   survivor.holdings = {{kSaved.id, 0, {0, 2}}, {later.id, 0, {0, 2}}};
   EXPECT_EQ(plan_attempt({&survivor, &replaced}, 3, 1, {}).lost, later.id);
+}
+
+/// Its ranks then need their own memory beside those pieces.
+TEST(KnownIssues, ASoleHeirBeginsTheNextAttemptWithAllPieces) {
+  Job job(5);
+  for (int rank = 0; rank < 3; ++rank) {
+    if (rank < 2) job.launchers[rank].note_shutdown();
+    job.fail(rank, {.stored = kSaved, .holdings = {{kSaved.id, rank, {rank}}}});
+  }
+  for (int rank = 0; rank < 3; ++rank) shut_down(job, rank);
+  for (int rank = 0; rank < 3; ++rank) job.boot_successor(rank);
+  job.run_for(10s);
+  ASSERT_TRUE(job.launchers[3].has_settled_votes());
+  EXPECT_EQ(job.launchers[3].status().holdings.at(0).places.size(), 3);
+}
+
+/// Ranks 0 and 1 cannot reach each other, and a firewall drops every probe.
+TEST(KnownIssues, ADeadPairThatNoProbeShowsUsesUpRestarts) {
+  Job job(1);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    for (int rank = 0; rank < 3; ++rank) {
+      job.launchers[rank].note_data_network({.doubtful = {1, 2, 3, 4}});
+      job.fail(rank, {.stored = kSaved,
+                      .holdings = {{kSaved.id, rank, {rank, (rank + 2) % 3}}},
+                      .blamed_place = rank == 1 ? 0 : 1,
+                      .saw_silence = true});
+    }
+    job.run_for(10s);
+  }
+  EXPECT_TRUE(job.launchers[0].status().cause.ends_with("no restart is left (--max-restarts 1)"));
+  EXPECT_EQ(job.launchers[3].status().history.ballot, 0);
 }
 
 /// They know just what the launchers of a new job would.

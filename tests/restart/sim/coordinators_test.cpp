@@ -74,6 +74,16 @@ TEST(Coordinators, ShareNoPieceWithDomainsOrSparesEither) {
   }
 }
 
+/// A piece must leave its domain, and only coordinators are outside this one.
+TEST(KnownIssues, DomainsMayPutBothCopiesOnCoordinators) {
+  std::vector<Site> sites(7);
+  for (int node = 0; node < 7; ++node) sites[node].boot = sites[node].launcher = node;
+  for (const int node : {0, 2, 4}) sites[node].coordinates = 1;
+  for (int node = 0; node < 7; ++node) sites[node].domain = node == 0 ? 1 : 2;
+  const std::vector<int> keepers = choose_keepers({0, 1, 2, 3, 4, 5, 6}, sites);
+  EXPECT_EQ(keepers[2], 0);
+}
+
 TEST(Coordinators, MayBeSucceededByAnyLauncher) {
   for (int launchers = 3; launchers <= 100; ++launchers) {
     const Succession succession(launchers, 3);

@@ -120,6 +120,7 @@ void World::strike_coordinators() {
 
 void World::strike() {
   if (theme_ == Theme::rolling) return strike_in_turn();
+  if (has_disks_ && !must_succeed_ && dice_.chance(0.3)) return strike_most_machines();
   if (has_shutdowns_ && dice_.chance(0.5)) return strike_with_shutdowns();
   if (must_succeed_ && has_leavers()) return;
   if (theme_ == Theme::coordinators) return strike_coordinators();

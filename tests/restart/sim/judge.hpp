@@ -33,6 +33,8 @@ class Judge {
   void on_confirmed(int attempt, State state);
   /// What each rank has read, before the restore commits.
   void on_read(const std::vector<State>& by_rank) const;
+  /// The ranks have read the newest state in the folder, and have said so.
+  void on_going_back(State state) { allowed_.insert(state); }
   /// The ranks have stopped to leave a slow machine, which uses no restart. Nor does a failure of
   /// the next attempt, until that has confirmed a new checkpoint.
   void on_move() {

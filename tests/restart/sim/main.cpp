@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   bool traces = false;
   bool has_followers = false;
   bool has_shutdowns = false;
+  bool has_disks = false;
   using restart_sim::Theme;
   const std::map<std::string, Theme> themes{
       {"general", Theme::general}, {"twins", Theme::twins},
@@ -23,6 +24,7 @@ int main(int argc, char** argv) {
   app.add_option("--theme", theme, "Which faults strike")->check(CLI::IsMember(themes));
   app.add_flag("--followers", has_followers, "Let only some launchers be coordinators");
   app.add_flag("--shutdowns", has_shutdowns, "Also tell several launchers at once to end");
+  app.add_flag("--disks", has_disks, "Give machines local disks, and some jobs a folder");
   app.add_option("--seed", first, "The first schedule");
   app.add_option("--count", count, "How many schedules");
   app.add_flag("--trace", traces, "Print every fault and change of phase");
@@ -33,15 +35,16 @@ int main(int argc, char** argv) {
   long attempts = 0;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
-      const restart_sim::Result result =
-          restart_sim::World(themes.at(theme), has_followers, has_shutdowns, seed, traces).run();
+      const restart_sim::Result result = restart_sim::World(themes.at(theme), has_followers,
+                                                            has_shutdowns, has_disks, seed, traces)
+                                             .run();
       successes += result.succeeded ? 1 : 0;
       faults += result.faults;
       attempts += result.attempts;
     } catch (const restart_sim::Violation& violation) {
-      fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{} --trace)\n", violation.what(),
-                 theme, seed, has_followers ? " --followers" : "",
-                 has_shutdowns ? " --shutdowns" : "");
+      fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{}{} --trace)\n",
+                 violation.what(), theme, seed, has_followers ? " --followers" : "",
+                 has_shutdowns ? " --shutdowns" : "", has_disks ? " --disks" : "");
       return 1;
     }
   }

@@ -5,11 +5,12 @@
 namespace restart_sim {
 
 Program::Program(const landfall::JobLayout& layout, const landfall::AttemptPlan& plan, Judge& judge,
-                 Contents& contents)
+                 Contents& contents, JobFolderModel& folder)
     : layout_(layout),
       plan_(plan),
       judge_(judge),
       contents_(contents),
+      folder_(folder),
       memory_(contents.size()),
       nodes_(layout.nodes()),
       ranks_(layout.ranks()),
@@ -49,6 +50,10 @@ std::uint64_t Program::offset_of(int rank, bool is_second_copy) const {
 }
 
 State Program::read_base() const {
+  if (!plan_.base.exists() && folder_.newest != kBeginning) {
+    judge_.on_going_back(folder_.newest);
+    return folder_.newest;
+  }
   std::vector<State> by_rank(layout_.ranks(), plan_.base.exists() ? kGarbage : kBeginning);
   for (const Node& node : nodes_) {
     for (const auto& [maker, deposit] : node.ledger->deposits_of(plan_.base.origin())) {
@@ -73,15 +78,20 @@ void Program::communicate(std::uint64_t last_step) {
   const auto all_have = [&](std::uint64_t Rank::*count) {
     return std::ranges::count(ranks_, sequence_, count) == std::ssize(ranks_);
   };
-  if (has_finished_ || has_stopped_to_move_ || hangs_) return;
+  if (has_finished_ || has_stopped_to_move_ || hangs_ || has_lost_checkpoint_) return;
   if (!has_joined()) {
     attempt_ = judge_.on_join();
+    has_lost_checkpoint_ =
+        !plan_.base.exists() && !plan_.base.names.empty() && folder_.newest == kBeginning;
+    if (has_lost_checkpoint_) return;
     const State base = read_base();
     if (base != kBeginning) begin_checkpoint(base);
   } else if (committed_ < sequence_) {
     if (!all_have(&Rank::stored)) return;
     committed_ = sequence_;
     judge_.on_confirmed(attempt_, state_);
+    // The writer skips some.
+    if (folder_.exists && state_ % 3 == 2) folder_.newest = state_;
   } else if (all_have(&Rank::confirmed) && std::ranges::any_of(nodes_, &Node::asked_to_move)) {
     has_stopped_to_move_ = true;
     judge_.on_move();
@@ -109,7 +119,8 @@ void Program::compute(int place, Dice& dice) {
         if (keeper_of(ward) == rank)
           pieces.push_back({{ward, 1, state_, offset_of(ward, true), ward}, nullptr});
       }
-      landfall::Checkpoint checkpoint{id, step_};
+      landfall::Checkpoint checkpoint{
+          .id = id, .step = step_, .names = {0}, .has_folder = folder_.exists};
       if (step_ == plan_.base.step) checkpoint.copy_of = plan_.base.origin();
       ledger.store(rank, checkpoint, pieces);
     } else if (mine.confirmed < committed_) {

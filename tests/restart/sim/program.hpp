@@ -13,12 +13,18 @@ namespace restart_sim {
 /// The bytes behind every Piece, by its offset. They change when a rank reuses the memory.
 using Contents = std::vector<State>;
 
+/// The job's --checkpoint-dir.
+struct JobFolderModel {
+  bool exists = false;
+  State newest = kBeginning;
+};
+
 /// A model of one attempt's ranks, which restore and then write checkpoints as the library does:
 /// each stores by itself, all commit, and each learns of that by itself.
 class Program {
  public:
   Program(const landfall::JobLayout& layout, const landfall::AttemptPlan& plan, Judge& judge,
-          Contents& contents);
+          Contents& contents, JobFolderModel& folder);
 
   void start(int place, int machine, landfall::Ledger& ledger);
   void kill(int place) { nodes_[place].ledger = nullptr; }
@@ -40,6 +46,8 @@ class Program {
   /// The ranks live, and make no more steps.
   void hang() { hangs_ = true; }
 
+  /// Their restore has found neither memory nor a checkpoint in the folder.
+  bool has_lost_checkpoint() const { return has_lost_checkpoint_; }
   bool has_joined() const { return attempt_ != 0; }
   bool has_finished() const { return has_finished_; }
   std::uint64_t commits() const { return committed_; }
@@ -65,6 +73,7 @@ class Program {
   landfall::AttemptPlan plan_;
   Judge& judge_;
   Contents& contents_;
+  JobFolderModel& folder_;
   std::uint64_t memory_;  ///< Where its part of the contents begins.
   std::vector<Node> nodes_;
   std::vector<Rank> ranks_;
@@ -75,6 +84,7 @@ class Program {
   State state_ = kBeginning;
   bool has_finished_ = false;
   bool has_stopped_to_move_ = false;
+  bool has_lost_checkpoint_ = false;
   bool hangs_ = false;
 };
 

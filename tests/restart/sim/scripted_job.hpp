@@ -26,7 +26,7 @@ struct Job {
   /// On the machine of that one, whose vote it inherits.
   void boot_successor(int index) {
     const Status& old = launchers[index].status();
-    const Trace trace = launchers[index].leaves_trace() ? old.trace : Trace{};
+    const RunTrace trace = launchers[index].leaves_trace() ? old.trace : RunTrace{};
     launchers.emplace_back(rules,
                            Credentials{old.launcher, launchers.size() + 1, old.vote, false, trace},
                            run_id, now);

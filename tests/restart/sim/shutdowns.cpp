@@ -18,6 +18,10 @@ void World::tell_to_end(int index) {
   Machine& machine = machines_[index];
   trace("{} is told to end", index);
   machine.launcher->agreement.note_shutdown();
+  // That cancels the run.
+  was_user_told_ |= std::ranges::all_of(machines_, [](const Machine& each) {
+    return !each.launcher || each.launcher->agreement.status().is_leaving;
+  });
   machine.has_input = true;
   if (machine.launcher->program != nullptr) fail_ranks(machine, "interrupted");
 }

@@ -87,8 +87,10 @@ TEST(Records, OfEachVoteAreAwaitedByThePlanAndByItsRanks) {
   slow.note_recorded(slow.status().vote);
   for (const int rank : {0, 1}) job.fail(rank);
   job.run_for(2s);
+  const Vote being_written = slow.status().vote;
+  job.run_for(20s);
   ASSERT_EQ(job.phase(0), LauncherPhase::accepted);
-  slow.note_recorded(slow.status().vote);
+  slow.note_recorded(being_written);
   job.run_for(20s);
   ASSERT_EQ(job.phase(0), LauncherPhase::running);
   EXPECT_FALSE(job.launchers[0].has_settled_votes());

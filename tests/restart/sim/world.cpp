@@ -19,10 +19,13 @@ std::string draw_layout(Dice& dice, int least_nodes) {
 
 }  // namespace
 
-World::World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t seed, bool traces)
+World::World(Theme theme, bool has_followers, bool has_shutdowns, bool has_disks,
+             std::uint64_t seed, bool traces)
     : theme_(theme),
       has_followers_(has_followers || theme == Theme::coordinators),
       has_shutdowns_(has_shutdowns || theme == Theme::rolling),
+      has_disks_(has_disks),
+      folder_{has_disks && seed / 4 % 2 == 0},
       dice_(seed),
       outage_dice_(~seed),
       vote_dice_(landfall::hash_of(seed)),
@@ -42,7 +45,7 @@ World::World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t 
       count_(rules_.places + rules_.spares + (theme == Theme::twins ? kTwins : 0)),
       machines_(count_),
       links_(count_ * count_),
-      judges_(dice_.chance(0.3) && theme == Theme::general && !has_shutdowns ? 2 : 1,
+      judges_(dice_.chance(0.3) && theme == Theme::general && !has_shutdowns && !has_disks ? 2 : 1,
               Judge(rules_.places, rules_.max_restarts)),
       faults_left_(1 + dice_.below(10)),
       mean_gap_(dice_.chance(0.5) ? 600ms : 4s),
@@ -193,9 +196,14 @@ void World::boot(int index) {
   trace("{} boots{}", index, machine.vouches ? " and vouches" : "");
   const std::uint64_t incarnation = dice_.next();
   runs_[incarnation] = machine.run;
-  machine.launcher = std::make_unique<Launcher>(Launcher{
-      {rules_, {machine.rank, incarnation, machine.record, machine.vouches}, run_id(machine), now_},
-      {layout_, rules_.places}});
+  machine.launcher = std::make_unique<Launcher>(
+      Launcher{{rules_for_launcher(),
+                {machine.rank, incarnation, machine.record, machine.vouches, machine.trace},
+                run_id(machine),
+                now_},
+               {layout_, rules_.places}});
+  machine.launcher->ledger.on_store(
+      std::bind_front(&landfall::AttemptAgreement::note_stored, &machine.launcher->agreement));
   machine.launcher->busy_at = machine.launcher->booted_at = now_;
   for (int other = 0; other < count_; ++other)
     link(index, other).is_open = link(other, index).is_open = false;
@@ -249,6 +257,7 @@ void World::run_machine(int index) {
     well_at_[agreement.status().tag][agreement.status().incarnation] = now_;
   if (launcher.program != nullptr) run_ranks(machine);
   hand_on(index);
+  if (has_disks_) write_to_disk(machine);
   if (!std::exchange(machine.has_input, false) && now_ < agreement.deadline()) return;
   const std::uint64_t tag = agreement.status().tag;
   agreement.advance(now_);
@@ -260,7 +269,7 @@ void World::run_machine(int index) {
     accepted_informed_.insert(agreement.status().incarnation);
   }
   if (const Status* news = agreement.take_announcement()) {
-    send(index, std::make_shared<Status>(*news));
+    send(index, as_received(*news));
   }
   act_on_phase(index, before);
 }
@@ -280,7 +289,6 @@ void World::probe(int index) {
 void World::act_on_phase(int index, LauncherPhase before) {
   Machine& machine = machines_[index];
   Launcher& launcher = *machine.launcher;
-  Judge& judge = judges_[machine.run];
   const Status& status = launcher.agreement.status();
   if (status.run != 0) {
     // Under one id, a launcher that never saw its run begin cannot be told from one of the next.
@@ -288,9 +296,10 @@ void World::act_on_phase(int index, LauncherPhase before) {
     // Only its id tells the next run from a launcher that returns to an unfinished job.
     if (named < machine.run && (must_succeed_ || !reuses_id_))
       throw Violation("runs: a launcher took an earlier run for its own");
-    is_new_job_ |= named != machine.run;
-    if (is_new_job_) return;
+    // Otherwise it is a successor to the others, and is judged as one.
+    machine.run = runs_[status.incarnation] = named;
   }
+  Judge& judge = judges_[machine.run];
   if (status.phase != before) {
     trace("{} enters phase {} with ballot {}, stored step {}: {}", index,
           static_cast<int>(status.phase), status.ballot, status.history.stored.step, status.cause);
@@ -341,11 +350,12 @@ void World::act_on_phase(int index, LauncherPhase before) {
                          is_veteran(each.launcher->agreement.status().incarnation) &&
                          !is_final(each.launcher->agreement.status().phase);
                 });
+  if (is_new_job_) judge_new_job(plan);
   judge_links(index, plan);
   replace_twins_of(machine);
   started_runs_.insert(machine.run);
   launcher.program =
-      &programs_.try_emplace(plan.tag, layout_, plan, judge, contents_).first->second;
+      &programs_.try_emplace(plan.tag, layout_, plan, judge, contents_, folder_).first->second;
   launcher.ledger.begin_attempt(status.history.place);
   launcher.program->start(status.history.place, index, launcher.ledger);
   launcher.stuck_since = launcher.reaped_at = launcher.works_until = kNever;
@@ -355,7 +365,12 @@ void World::exit_launcher(int index) {
   Machine& machine = machines_[index];
   if (machine.launcher->agreement.status().is_leaving && (must_succeed_ || dice_.chance(0.8)))
     machine.boots_at = now_ + dice_.up_to(theme_ == Theme::rolling ? 300ms : 10s);
+  const landfall::AttemptAgreement& agreement = machine.launcher->agreement;
+  was_user_told_ |= agreement.status().phase != LauncherPhase::left ||
+                    agreement.status().has_given_up() || agreement.last_checkpoint().exists();
+  const bool leaves_trace = agreement.leaves_trace();
   lose_memory(index, true);
+  if (!leaves_trace) machine.trace = {};
   if (machine.run + 1 < std::ssize(judges_)) {
     ++machine.run;
     machine.boots_at = now_ + dice_.up_to(100ms);
@@ -430,6 +445,8 @@ void World::run_ranks(Machine& machine) {
                             : program.has_joined() ? joined
                                                    : forming);
     program.compute(place, dice_);
+    if (program.has_lost_checkpoint()) agreement.note_interrupt("the restore has failed");
+    if (program.has_lost_checkpoint()) fail_ranks(machine, "the restore has failed");
     if (theme_ == Theme::slow) follow_pace(machine);
     const bool is_stuck =
         (program.has_joined() || theme_ == Theme::data) && !can_communicate(program);
@@ -485,9 +502,10 @@ void World::lose_memory(int index, bool is_noticed) {
   if (is_noticed) send(index, nullptr);
   // Most of the votes may leave at once, and the job needs them back.
   const bool keeps_vote = has_shutdowns_ && must_succeed_ && launcher.agreement.status().is_leaving;
+  if (has_disks_) machines_[index].trace = launcher.agreement.status().trace;
   machines_[index].launcher.reset();
   machines_[index].paused_until = {};
-  if (!is_noticed || (vote_dice_.chance(0.2) && !keeps_vote)) machines_[index].record = {};
+  if (!is_noticed || (vote_dice_.chance(0.2) && !keeps_vote)) reboot(machines_[index]);
   // Only two nodes without a spare may need the operator's word for a single loss.
   if (!keeps_vote)
     machines_[index].vouches = must_succeed_ ? count_ == 2 && machines_[index].record.run == 0

@@ -53,6 +53,10 @@ struct Launcher {
 struct Machine {
   int rank = 0;
   landfall::Vote record{};  ///< It outlives a launcher, but not a reboot.
+  // These are on its disk.
+  landfall::Vote vote_on_disk{};
+  landfall::RunTrace trace{};
+  bool has_seen_checkpoint = false;
   bool vouches = false;
   bool is_slow = false;
   bool is_broken = false;  ///< Ranks fail on it as soon as they have joined.
@@ -95,8 +99,11 @@ enum class Theme {
 class World {
  public:
   /// With followers the job is larger, and has one to three standing coordinators. Without, every
-  /// launcher is one. With shutdowns, half of the faults tell some launchers to end.
-  World(Theme theme, bool has_followers, bool has_shutdowns, std::uint64_t seed, bool traces);
+  /// launcher is one. With shutdowns, half of the faults tell some launchers to end. With disks,
+  /// most machines keep their notes through a reboot, many may be lost at once, half of the jobs
+  /// have a folder, and statuses are encoded.
+  World(Theme theme, bool has_followers, bool has_shutdowns, bool has_disks, std::uint64_t seed,
+        bool traces);
   Result run();
 
  private:
@@ -168,9 +175,19 @@ class World {
   void strike_in_turn();
   void hand_on(int index);
 
+  // In disks.cpp.
+  landfall::AttemptRules rules_for_launcher();
+  std::shared_ptr<const Status> as_received(const Status& status) const;
+  void write_to_disk(Machine& machine);
+  void reboot(Machine& machine);
+  void strike_most_machines();
+  void judge_new_job(const landfall::AttemptPlan& plan) const;
+
   Theme theme_;
   bool has_followers_;
   bool has_shutdowns_;
+  bool has_disks_;
+  JobFolderModel folder_;
   Dice dice_;
   Dice outage_dice_;  ///< Its own, so that other schedules stay as they are.
   Dice vote_dice_;
@@ -214,6 +231,7 @@ class World {
   Time calm_from_;
   Time whole_since_ = kNever;
   bool is_new_job_ = false;
+  bool was_user_told_ = false;     ///< A launcher has exited with an outcome, an error or a loss.
   bool has_lost_results_ = false;  ///< A member lost its memory after the ranks had left.
   bool ended_by_a_loss_ = false;   ///< A launcher ended for that, and for no other cause.
   Result result_;

@@ -9,7 +9,7 @@
 namespace landfall {
 
 /// Asks whether the launcher at the other end lives. A proxy may go on answering TCP's own probes.
-class Pulse {
+class LinePulse {
  public:
   /// Returns whether the message was for it.
   bool take(const Fields& fields, TlsConnection& connection) {
