@@ -30,7 +30,7 @@ But where each machine starts the next run as soon as its launcher of a cancelle
 |---|---|
 | Compare the launchers' command lines (`c31c09b7`) | A guess, and wrong where they differ by machine. Removed. |
 | Always wait for a successor | Every cancel would take 3 s more. Not built. |
-| Let the vote record forbid a fresh start | A job that was cancelled one launcher at a time would block its id until the file is removed. Not built. |
+| Let the vote record forbid a fresh start | A job that was cancelled one launcher at a time would block its id until the file is removed. [Built later](bugs/new-launchers-begin-afresh.md), with a note of the end. |
 | Always take over, and let the restore tell whose checkpoint it is | The quickest launchers of a cancelled job have taken their pieces with them, so the next run would fail. Not built. |
 | **Wait only if some launcher has exited, and otherwise exit together** | Chosen. The next run then meets no launcher of the last, so the conflict is gone. |
 

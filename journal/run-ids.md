@@ -44,7 +44,7 @@ The first design was "the lower count always fails". Reading it against the exis
 | Then | Now |
 |---|---|
 | A spare that missed the end of its run learnt the outcome from the next launchers on the other machines. | It exits with 1 and "the job's outcome is unknown here": at once if N launchers have given way to another run, and otherwise after `--startup-timeout`. The next run waits for it. |
-| A launcher that came back at a new address found the others in its old `/tmp`. | It [needs launcher 0](bugs/moved-launcher-lost-after-host-0-is-gone.md). |
+| A launcher that came back at a new address found the others in its old `/tmp`. | It needed launcher 0, until [traces](bugs/moved-launcher-lost-after-host-0-is-gone.md) brought that back. |
 | Two runs with different commands were often kept apart. | Not under one id. The agreement still keeps a run whose end all have heard from the next, and three quarters of the simulator's schedules use one id for both. |
 
 The entries in `bugs/` that speak of notes, marks, trails and sessions describe 0.4.1. Their tests went with that code, and `restart.run_ids` has their loops with ids.

@@ -74,7 +74,22 @@ be paused and replaced, and let the job confirm more checkpoints. Then launcher 
 wakes. The two have every vote, and restore the old checkpoint. That is the column "Heirs always count".
 
 So the record holds the last attempt that the vote was in, and an inherited vote counts only beside a launcher that knows of that attempt.
-It is 24 bytes of shared memory, written before any other launcher hears of the change. It needs no `fsync`, since a reboot ends it.
+It lies in shared memory, and is written before any other launcher hears of the change.
+
+## A vote that outlasts a reboot
+
+With that record alone, a crash of one machine of two ended the job. So it has a copy in `/var/tmp`, whose name has a hash of the host name, the hardware addresses of the cards, and the network namespace.
+A copy of the machine needs other addresses to run beside it, and so finds no vote.
+
+An `fsync` can take longer than a launcher may be silent, so the copy lags. Each status says what a successor might find, and three steps wait until that is current:
+
+| Step | Else a successor could |
+|---|---|
+| A plan starts | Help to start another with a ballot that is no higher, or cast a vote that it has lent. |
+| The old voters are dropped | Form a majority of the old voters beside one of the new. |
+| Ranks start | Go back past their checkpoints, with a launcher that was replaced. |
+
+No copy is as safe as a current one. So the first is written only once ranks have started, and a first attempt waits for no disk.
 
 ## Where no rule is safe
 
@@ -85,7 +100,10 @@ wherever the voters that are left are no majority: the others may be running beh
 Only the operator can know better. `--predecessor-is-dead` lets a launcher cast its node rank's vote, and the old rule of K + 1 then
 guards the checkpoint. Launchers name the option after 3 s of waiting, since at `--startup-timeout` the checkpoint goes with them.
 
-Two cases stay outside any rule. If all of the job's nodes are started again, and hear of no run, they cannot be told from a new
+A word that is untrue cannot be found out, since the side that gets it hears nothing of the other (`restart.KnownIssues.AnUntrueWord*`). A model that had not written this section checked it, and found
+it right only for a machine that leaves no record.
+
+Two cases stay outside any rule. If all of the job's nodes are started again, and neither hear of the run nor find [its trace](bugs/new-launchers-begin-afresh.md), they cannot be told from a new
 job. And a copy of a running machine's memory copies the process, vote and all.
 
 ## What the simulator found

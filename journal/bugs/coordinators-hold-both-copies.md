@@ -11,6 +11,7 @@ Without domains or switches the distance stays too.
 
 **Cost.** One more small allreduce before a Job's first checkpoint. With nodes of unequal size, a swap changes how much two of them keep.
 
-**What is left.** Domains come first. If all nodes outside a coordinator's domain are coordinators, one of them keeps its pieces.
+**What is left.** Domains come first. If all nodes outside a coordinator's domain are coordinators, one of them keeps its pieces. Any other keeper would share its domain, whose loss the job must outlive.
+`restart.KnownIssues.DomainsMayPutBothCopiesOnCoordinators` shows it.
 
 **Test.** `restart.Coordinators.ShareNoPieceWithDomainsOrSparesEither`: 7 to 40 nodes, every size of rack, and a spare in every place.

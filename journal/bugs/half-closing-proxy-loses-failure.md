@@ -11,8 +11,9 @@ stayed open, and the proxy answered its probes.
 
 **Cost.** It exits up to 2 s later if node 0 is stopped or cut off.
 
-**Open.** A launcher that is killed behind such a proxy is not missed until the proxy closes the other side too. Node 0 sees what it
-would see of a paused launcher, whose ranks may still succeed. A time limit would fail that job, so none was added.
-The expected failure is `known.launcher-killed-behind-proxy-is-not-missed`.
+**A launcher that was killed** behind such a proxy was not missed either. Its keeper now sends a last word. If that is killed too, a launcher that has only others to wait for
+asks whether they live, and gives up after `--silence` and `--startup-timeout`, as it does on a silent machine.
 
-**Test.** `launch.rendezvous.Endings`, `test_its_failure_passes_a_proxy_that_closes_only_its_side`.
+**Cost of that.** A paused launcher looks the same. If it alone is paused for so long after the other ranks have finished, the launchers cannot tell the outcome, and exit with 1.
+
+**Tests.** `launch.rendezvous.Endings`: `test_its_failure_passes_a_proxy_that_closes_only_its_side` and the two after it.

@@ -17,6 +17,9 @@
 
 **Cost.** A job at a terminal stays on a slow machine even if it reads nothing, since the launcher cannot tell. An unrelated fault before the first checkpoint also undoes the move.
 
-**What is left.** A move is a restart, so launchers that are parted just as it begins must meet again within `--startup-timeout`, though the ranks could have run on.
+**Launchers that were parted just as a move began** gave up after `--startup-timeout`, though the ranks could have run on. They now send each other echoes on the data network, and keep the checkpoint for as long as those are answered.
+To wait without that evidence was ruled out on paper: a launcher whose machine was cut off and replaced would never exit.
 
-**Tests.** `restart.SlowMachines.*`, and broken spares in `simulate-restarts --theme slow`.
+**What is left.** Behind a firewall that drops the echoes they still give up. Each then sees just what it would if the other machines were lost.
+
+**Tests.** `restart.SlowMachines.*`, `restart.partings.Moves`, and broken spares in `simulate-restarts --theme slow`. What is left is `restart.KnownIssues.LaunchersThatArePartedAtAMoveGiveUpIfNoEchoPasses`.

@@ -7,19 +7,16 @@
 
 **Cause.** The newcomer knows only the rendezvous, where nobody listens, and the survivors know only its old address.
 
-**Fix.** Each launcher keeps a note of where the others are. Unlike the other notes, it is named without the machine's boot or address. A
-launcher that has heard nobody for 3 s asks at those addresses for the very processes that its forerunner knew, since the machines may have
-gone to another job with the same token and port. It calls those that answer, and is then like one that is back at its old address.
+**Fix.** The [trace of a run](new-launchers-begin-afresh.md) has the addresses of its other launchers. A successor that has not met the run after a second calls them. Its run id keeps it out of any other job there.
 
-**Cost.** One more small file in `/tmp` and `$TMPDIR` for a job between machines. It stays if the launcher is killed or gives up.
+0.4.1 had such a note. 0.5.0 dropped it with [all notes](../run-ids.md), and its test too, so the bug came back.
 
-**Open.** A new machine, or one that has emptied `/tmp` and `$TMPDIR`, has no note, unless `TMPDIR` is shared. Then neither side has any
-address of the other, so no call can be made. A broadcast would not leave the subnet. Starting launcher 0 again, wherever the rendezvous
-name points, brings both together.
+**Cost.** Some 60 bytes in that file for each launcher.
+
+**Open.** A new machine has no trace. Then neither side has any address of the other, so no call can be made. A broadcast would not leave the subnet.
+Starting launcher 0 again, wherever the rendezvous name points, brings both together.
 
 **Considered and not built.** A newcomer could try every launcher's port at the rendezvous name. That helps only once the name points to
 a survivor, where launcher 0 can be started just as well.
 
-**Test.** `restart.machines.LostHosts`. What is left is `known.moved-launcher-lost-after-host-0-is-gone`.
-
-**Since 0.5.0** launchers [leave no notes](../run-ids.md), so the fix above and `restart.machines.LostHosts` are gone. Every launcher at a new address needs launcher 0.
+**Test.** `restart.traces.LostHosts`. What is left is `known.moved-launcher-lost-after-host-0-is-gone`.

@@ -1,16 +1,28 @@
-# Launchers that are all killed and started again begin afresh in silence
+# Launchers that were all started again began afresh in silence
 
-**Open.**
+**Open in part.** What is left cannot be fixed.
 
-**Found by** a reviewer (a model). The manual has it as a limit of P8.
+**Found by** a reviewer (a model). The manual had it as a limit of P8.
 
-**How it shows.** Every launcher is killed after a checkpoint, and started again with the same run id. The restore finds nothing, and gives no error.
+**How it showed.** Every launcher was killed after a checkpoint, and started again with the same run id. The restore found nothing, and the job ended with 0.
 
-**Cause.** Only a live launcher can tell a new one of the run.
+**Cause.** Only a live launcher could tell a new one of the run.
 
-**Tried.** With the first checkpoint, the vote record got a hash of the run id and of the network namespace's cookie. A successor that found its own id there failed once, which freed the id.
-That worked on real processes. But `restart.runs.Endings` and `Inputs` reuse an id after a kill, and `Beginnings` expects no advice. It is left out until those, and any others, have been reviewed.
+**Fix.** Each launcher keeps a trace of its run in `/dev/shm` and `/var/tmp`: its newest attempt, the names that have had a checkpoint, and the last attempt after which the user was told of the run's end.
+One open trace on any machine rules out a first attempt. With a folder that attempt runs, and its restore fails if the folder has nothing.
 
-**What no rule can cover.** Launchers that all start on other machines, and hear no old one, know exactly what those of a new job know. A reboot also takes the record.
+| Wrong guess | What showed it | Now |
+|---|---|---|
+| A mark of the checkpoint is enough. | `restart.runs.Endings` and `Inputs`: a killed launcher's mark blocked the id, though a spare had finished the run. | Those that saw the end keep that in their traces. |
+| Any error may clear the mark. | On paper: machines that each time out alone, or a spare that gives up behind a cut, say nothing of a lost checkpoint. | Only the error that names it does, or the end of a member of the newest attempt. |
+| The last word of a launcher need not show its trace. | `restart.Traces`: the others lost their reason to refuse. | It goes only from the files. |
+| A hash of 0 means no checkpoint. | That is the hash of the empty name. | The trace has a set of names. |
+| The id alone names a run. | Two testers' scripts give each run a new token instead. | Id, token, port and working folder must all be equal. |
 
-**Test.** `restart.KnownIssues.LaunchersThatAreAllNewBeginAfresh`.
+**Cost.** Whoever kills a run's launchers and reuses its id gets that error once. A run that lost a launcher or restarted leaves two small files on each machine.
+
+**What is left, and why.** Let every launcher start where no trace of the run is, and hear no old launcher. Its command line, its files and all that it receives are then the same as if the run had never been.
+It must begin in that case, and so it begins in this one. Only storage that outlasts the machines can tell the two apart, which is `--checkpoint-dir`.
+A trace reaches the disk a moment after the first checkpoint, so a loss of all power within that moment is such a case. A later one is not.
+
+**Tests.** `restart.traces.AllKilled`, `restart.Traces` and `simulate-restarts --disks`. What is left is `restart.KnownIssues.LaunchersThatAllLackATraceBeginAfresh`.

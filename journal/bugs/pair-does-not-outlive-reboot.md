@@ -15,9 +15,13 @@ The leaver's successor may have inherited that vote too. It always needed news f
 
 **Not built.** To hand the vote to the heir, and erase the record, would lose it whenever the last word is lost, also without a reboot.
 
-**What is left: a crash.** No last word comes, and [no rule is safe](../votes.md#where-no-rule-is-safe) for both machines of two.
+**Fix, for a crash.** The vote has a [copy on the local disk](../votes.md#a-vote-that-outlasts-a-reboot). That also serves where most machines reboot at once, and where the spare has died.
+
+**Cost.** A restart waits for two to four `fsync`s on each member.
+
+**What is left: a machine that loses its disk too, or is replaced.** No record and no last word come, and [no rule is safe](../votes.md#where-no-rule-is-safe) for both machines of two.
 
 With a dead spare, the operator's word does not help either. Launcher 0 sees the same if it was cut off, launcher 1 went on with the spare's successor and confirmed checkpoints, and both then died.
 To drop a dead spare from the roll, as once proposed, does not exclude that, since launcher 1 then has the only vote. A roll that needed both members would, but then a spare that is started again could replace neither.
 
-**Tests.** `restart.returns.Reboots`, `restart.Pairs`, and `restart.KnownIssues.APair*`.
+**Tests.** `restart.returns.Reboots`, `restart.traces.Crashes`, `restart.Pairs` and `restart.Records`. What is left is `restart.KnownIssues.APair*`.

@@ -19,3 +19,6 @@ It objected to two of 168,000 schedules before the fix. One of those stays (seed
 **Why no rule mends that.** The barrier that confirms a checkpoint may end on the two lost nodes and on no other. The survivors then hold and know exactly the same, and the earlier checkpoint
 would break P8. A second barrier, after every launcher has heard of the confirmation, would only move that moment: launchers free the earlier checkpoint as they hear of it.
 It takes the loss of both holders of a piece, and gives an error. `restart.KnownIssues.ACheckpointThatAllSurvivorsStoredHidesTheOneBefore` shows it.
+
+**Checked** by a model that had not written this. With one barrier it is impossible, as argued. With two, a survivor that has heard of no confirmation could rightly go back, so this very schedule would be saved.
+But the time in which a replaced launcher's piece helps would grow only by that barrier, and each checkpoint would pay for it. The same two losses a moment later end the job under any rule, as P8 says.

@@ -9,6 +9,8 @@
 **Fix.** A member's vote record also has its attempt, the restarts, the version of its roll and the name of its checkpoint. If successors have the records of all members, and some launcher has that roll,
 they know all that the members would bring to a restart from the disk. A record offers none of this once the ranks have left, or if no restart is left.
 
-**What is left.** A reboot takes the record. The job then fails as before, and a new run goes on from the disk.
+The record has since got a [copy on the local disk](pair-does-not-outlive-reboot.md), and [one member's is enough](spare-and-one-successor-ignore-the-disk.md). The names are now [in the run's trace](unnamed-job-restarts-from-step-0.md).
 
-**Tests.** `restart.returns.LoneSpares` and `restart.LoneSpares`. The seeded simulator has no disk, so it does not check this rule.
+**What is left.** If no member's machine has kept its record, the job fails as before, and a new run goes on from the disk.
+
+**Tests.** `restart.returns.LoneSpares`, `restart.traces.Crashes`, `restart.LoneSpares` and `simulate-restarts --disks`.

@@ -8,6 +8,9 @@
 The ranks now get SIGKILL. The cost is that no handler can print where they stood.
 
 **While one member's launcher was unheard**, the limit never applied, since every node had to report a stall. Such a node now counts as stalled, if a coordinator that hears a majority finds that nobody hears it.
-Without the majority, an idle node of I/O servers that lost its own card would end a sound job. The cost is a needless restart if only unheard nodes make steps. A hang still goes unnoticed while no majority is in touch.
+Without the majority, an idle node of I/O servers that lost its own card would end a sound job. The cost is a needless restart if only unheard nodes make steps.
 
-**Tests.** `restart.pace.Stalls` and `restart.StepTimeout.*`.
+**What is left.** A launcher sees the same whether an unheard node steps or hangs, so any rule errs one way. Without a majority no restart could follow, and to end the ranks would only lose the job.
+So such launchers say that their ranks have stalled and whom they miss, once in each `--startup-timeout`, and restart once they meet again.
+
+**Tests.** `restart.pace.Stalls`, `restart.partings.Hangs` and `restart.StepTimeout.*`.

@@ -9,9 +9,9 @@ exited with 0 only after `--startup-timeout`.
 
 **Fix.** It stays for up to 5 s while a launcher that it hears has not been reached.
 
-**Open.** If the way stays cut for longer, the other still waits. It cannot tell that from a member that has yet to learn
-of the success. The expected failure is `known.unheard-farewell-holds-launcher`.
+If the way stayed cut for longer, the other still waited. Now a launcher that has heard the outcome from every member says so, and the others take its word.
+A member that nobody hears is still awaited up to `--startup-timeout`, since it may have yet to learn of the success.
 
 **Cost.** A launcher may exit up to 5 s later after a success.
 
-**Test.** `network.LastWords`.
+**Tests.** `network.LastWords` and `restart.partings.Farewells`.
