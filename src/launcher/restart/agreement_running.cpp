@@ -210,7 +210,7 @@ std::string AttemptAgreement::trouble_with(int place) const {
   const Status& status = roster_[member.id()].status;
   const bool is_in = status.tag == plan_.tag && (status.phase == LauncherPhase::accepted ||
                                                  status.phase == LauncherPhase::running);
-  const std::string exit = fmt::format("node {} has dropped out of the attempt", place);
+  std::string exit = fmt::format("node {} has dropped out of the attempt", place);
   if (!is_in && status.history.tag == plan_.tag && !status.cause.empty()) {
     const bool hands_on = status.is_leaving && status.phase == LauncherPhase::done;
     return hands_on ? status.cause + "; " + exit : status.cause;
