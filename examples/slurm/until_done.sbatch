@@ -34,16 +34,24 @@ job=$SLURM_JOB_ID
 
 # The folder may also hold what earlier tries have left under other names, so this asks only about
 # the jobs that have claimed it in this allocation. It gives the status of `landfall finished`.
-claims() { timeout 60 find "$LANDFALL_CHECKPOINT_DIR/" -path '*/claim-*/*' 2> /dev/null | sort; }
+claims() {
+  timeout 60 find "$LANDFALL_CHECKPOINT_DIR/" -regextype egrep \
+    -regex '.*/claim-[0-9]{6,}/(lease|released|finished|taken-by-[^/]*)' 2> /dev/null | sort
+}
 old_claims=$(claims)
 has_finished() {
-  local folder folders
-  mapfile -t folders < <(claims | comm -13 <(echo "$old_claims") - | sed 's|/claim-[^/]*/[^/]*$||' | uniq)
+  local claim folder folders=()
+  while IFS= read -r claim; do
+    # Once the step is over, a lease that is locked is that of a job which runs beside this one.
+    [[ $status ]] && { flock -sn -E 9 0 < "$claim"; (($? == 9)); } && continue
+    folders+=("${claim%/claim-*}")
+  done < <(claims | comm -13 <(echo "$old_claims") -)
   for folder in "${folders[@]:-$LANDFALL_CHECKPOINT_DIR}"; do
     landfall finished --after-success "$folder" || return
   done
 }
 
+status=
 time_is_up=
 had_left=
 trap 'time_is_up=yes

@@ -53,6 +53,17 @@ class Requeues(SlurmTest):
                              f"--export=PATH,MOST_ALLOCATIONS=1,LANDFALL_CHECKPOINT_DIR={folder}")
         self.assertIn("state=COMPLETED", text)
 
+    def test_nor_does_a_running_neighbour_or_a_folders_name_count(self):
+        folder = self.folder / "claim-model"
+        other = self.start(BIN / "saving_rank", "await_file=begun", "restore", "await_file=go",
+                           env={"LANDFALL_CHECKPOINT_DIR": str(folder / "long")})
+        text = self.run_task(f"touch begun; until grep -q restored {other.log}; do sleep 1; done\n"
+                             f"LANDFALL_CHECKPOINT_DIR={folder}/short exec saving_rank save=3",
+                             f"--export=PATH,MOST_ALLOCATIONS=1,LANDFALL_CHECKPOINT_DIR={folder}")
+        (self.folder / "go").touch()
+        self.succeeds(other)
+        self.assertIn("state=COMPLETED", text)
+
     def test_the_last_member_of_an_array_queues_only_itself(self):
         text = self.run_task(
             "echo member$SLURM_ARRAY_TASK_ID; touch go1 go11 go21\n"

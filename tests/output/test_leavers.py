@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import time
 from unittest import mock
 
@@ -11,6 +12,16 @@ from test_attempts import SAVER, SERIES, ReplacementTest
 
 AWAIT_GO = "until [ -e go ]; do sleep 0.05; done"
 PAUSING = "pausing the ranks"
+# As runuser does. There are many, since each has only a chance to run before its child is resumed.
+STOPS_WITH_CHILD = """
+import os, signal, sys
+for _ in range(30):
+    if os.fork():
+        while os.WIFSTOPPED(status := os.waitpid(-1, os.WUNTRACED)[1]):
+            signal.raise_signal(signal.SIGSTOP)
+        os._exit(status != 0)
+os.execv(sys.argv[1], sys.argv[1:])
+"""
 
 
 class LeaverTest(ReplacementTest):
@@ -45,6 +56,14 @@ class CutLeavers(LeaverTest):
         self.heal(0)
         self.finish_with(0, 1, 2)
         self.assertEqual((self.text.count("result"), self.text.count("between")), (2, 2), self.text)
+
+    def test_also_under_wrappers_that_stop_with_their_child(self):
+        (self.folder / "wrap.py").write_text(STOPS_WITH_CHILD)
+        self.start_script(f"{sys.executable} wrap.py {SAVER} leave say=between await_file=go",
+                          "--checkpoint-dir disk")
+        self.await_text(PAUSING)
+        self.heal(0)
+        self.finish_with(0, 1, 2)
 
 
 class LongCuts(LeaverTest):

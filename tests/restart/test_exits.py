@@ -3,7 +3,7 @@
 import shutil
 
 from harness import BIN, LANDFALL, main
-from test_disk import DiskTest
+from test_disk import SAVER, DiskTest
 
 EXITER = BIN / "exiting_rank"
 
@@ -51,6 +51,13 @@ class ShortCuts(ExitTest):
             self.begin_afresh()
             self.succeeds(self.launched(how))
             self.assertEqual(self.finished(), 0, how)
+
+    def test_also_after_a_restart_that_skips_it(self):
+        self.begin_afresh()
+        self.succeeds(self.launch(f"--max-restarts 1 --checkpoint-dir {self.dir}", "sh", "-c",
+                                  f"[ -e done ] || {EXITER} _exit; "
+                                  f"LANDFALL_JOB=ice {SAVER} save=1 raise=9#0"))
+        self.assertEqual(self.finished(), 0)
 
     def test_without_one_only_its_caller_can(self):
         self.begin_afresh()

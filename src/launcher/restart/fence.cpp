@@ -10,6 +10,7 @@ namespace {
 
 /// What has queued up during a pause arrives first.
 constexpr Duration kTimeForOldNews = std::chrono::seconds(1);
+constexpr Duration kTimeToResume = std::chrono::seconds(5);
 constexpr Duration kTimeToPrintError = kTimeToFence * 2 / 5;
 constexpr Duration kTimeToDrainFilters = kTimeToFence * 2 / 5;
 
@@ -52,6 +53,7 @@ bool AttemptFence::pause_leavers(Duration passed) {
   const bool misses_a_member = !trouble.cause.empty() || status.role != Role::coordinator;
   const bool is_unsure = woke_at_ || (agreement_.may_be_replaced() && misses_a_member);
   if (!paused_for_) {
+    if (!is_unsure) resume_all(passed);
     if (!is_unsure || !supervisor_.have_ranks_left() || holds_only_results()) return false;
     stop_all();
     paused_for_ = Duration();
@@ -66,7 +68,7 @@ bool AttemptFence::pause_leavers(Duration passed) {
     stop_all();  // Others send SIGCONT too.
     return (*paused_for_ += passed) >= supervisor_.settings().startup_timeout && !woke_at_;
   }
-  for (const pid_t pid : std::exchange(paused_, {})) ::kill(pid, SIGCONT);
+  resume_all(Duration());
   paused_for_.reset();
   supervisor_.set_paused(false);
   return false;
@@ -79,6 +81,21 @@ bool AttemptFence::holds_only_results() const {
   return std::ranges::any_of(find_helpers(ProcessTable(), {}), [](const Process& each) {
     return each.parent != ::getpid() && is_filter(each);
   });
+}
+
+/// A wrapper such as runuser stops itself once it has seen its child stopped, even if that has been
+/// resumed since. So children come first, and this goes on until none has stopped for a while.
+void AttemptFence::resume_all(Duration passed) {
+  if (paused_.empty()) return;
+  resumed_for_ += passed;
+  std::vector<Process> family = ProcessTable().family(::getpid());
+  std::ranges::reverse(family);
+  for (const Process& each : family) {
+    if (!paused_.contains(each.pid) || !(each.stopped || paused_for_)) continue;
+    ::kill(each.pid, SIGCONT);
+    resumed_for_ = {};
+  }
+  if (resumed_for_ > kTimeToResume) paused_.clear();
 }
 
 void AttemptFence::stop_all() {

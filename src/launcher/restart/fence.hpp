@@ -23,6 +23,7 @@ class AttemptFence {
   bool pause_leavers(Duration passed);
   bool holds_only_results() const;
   void stop_all();
+  void resume_all(Duration passed);
 
   const AttemptAgreement& agreement_;
   Supervisor& supervisor_;
@@ -31,6 +32,7 @@ class AttemptFence {
   std::optional<Time> woke_at_;  ///< Until it is clear what the others have done meanwhile.
   std::set<pid_t> paused_;
   std::optional<Duration> paused_for_;
+  Duration resumed_for_{};
   bool is_closing_ = false;
   Time kills_programs_at_ = kNever;
   Time kills_helpers_at_ = kNever;

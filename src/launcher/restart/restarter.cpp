@@ -408,7 +408,8 @@ class Restarter {
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
-    marks_ = outcome.all_marks();
+    for (const auto& [id, mark] : false_marks_) marks_.erase(id);
+    marks_.merge(outcome.all_marks());
     // A restart that goes back to the disk must not find the run finished.
     false_marks_ = outcome.false_marks();
     disk::begin_revoking(false_marks_, disk::kKilledFile);
@@ -489,8 +490,8 @@ class Restarter {
   std::vector<std::pair<LauncherId, Fields>> early_;
   StatusReader reader_{rules_.places, launchers()};
   std::shared_ptr<const Roll> announced_roll_;
-  disk::FinishedMarks marks_;  ///< Of the last attempt here.
-  disk::FinishedMarks false_marks_;
+  disk::FinishedMarks marks_;
+  disk::FinishedMarks false_marks_;  ///< Of the last attempt here.
   Time next_advice_;
   bool wait_is_endless_ = false;
   int interrupt_ = 0;
