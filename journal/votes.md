@@ -78,7 +78,7 @@ It lies in shared memory, and is written before any other launcher hears of the 
 
 ## A vote that outlasts a reboot
 
-With that record alone, a crash of one machine of two ended the job. So it has a copy in `/var/tmp`, whose name has a hash of the host name, the hardware addresses of the cards, and the network namespace.
+With that record alone, a crash of one machine of two ended the job. So it has a copy in `/var/tmp`, which counts only with the same host name, hardware addresses of the cards, and network namespace.
 A copy of the machine needs other addresses to run beside it, and so finds no vote.
 
 An `fsync` can take longer than a launcher may be silent, so the copy lags. Each status says what a successor might find, and three steps wait until that is current:

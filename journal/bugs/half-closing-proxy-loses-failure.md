@@ -12,8 +12,9 @@ stayed open, and the proxy answered its probes.
 **Cost.** It exits up to 2 s later if node 0 is stopped or cut off.
 
 **A launcher that was killed** behind such a proxy was not missed either. Its keeper now sends a last word. If that is killed too, a launcher that has only others to wait for
-asks whether they live, and gives up after `--silence` and `--startup-timeout`, as it does on a silent machine.
+asks whether they live, and names them after `--silence` and `--startup-timeout`.
 
-**Cost of that.** A paused launcher looks the same. If it alone is paused for so long after the other ranks have finished, the launchers cannot tell the outcome, and exit with 1.
+**What is left.** It waits on until the proxy closes, since a paused launcher looks the same. A first version gave up then, and an independent tester (a model) showed that this failed a job
+whose last machine was only suspended while it wrote the results.
 
 **Tests.** `launch.rendezvous.Endings`: `test_its_failure_passes_a_proxy_that_closes_only_its_side` and the two after it.

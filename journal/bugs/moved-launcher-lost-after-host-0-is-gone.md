@@ -7,7 +7,7 @@
 
 **Cause.** The newcomer knows only the rendezvous, where nobody listens, and the survivors know only its old address.
 
-**Fix.** The [trace of a run](new-launchers-begin-afresh.md) has the addresses of its other launchers. A successor that has not met the run after a second calls them. Its run id keeps it out of any other job there.
+**Fix.** The [trace of a run](new-launchers-begin-afresh.md) has the addresses of its other launchers. A successor that has not met the run after a second calls them. Only [the very processes](trace-joins-job-of-another-rendezvous.md) that its predecessor knew take that call.
 
 0.4.1 had such a note. 0.5.0 dropped it with [all notes](../run-ids.md), and its test too, so the bug came back.
 

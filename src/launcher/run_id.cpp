@@ -79,15 +79,17 @@ std::optional<RunId> run_id_from_environment() {
 
 std::string encode(const Badge& badge) {
   return pack({badge.run.text, std::to_string(badge.launcher),
-               std::to_string(static_cast<int>(badge.stage))});
+               std::to_string(static_cast<int>(badge.stage)), std::to_string(badge.incarnation),
+               std::to_string(badge.seeks)});
 }
 
 Badge decode_badge(const std::string& bytes) {
   const Fields fields = unpack(bytes);
-  if (fields.size() != 3) throw Error(Code::startup, "a launcher did not name its run");
+  if (fields.size() != 5) throw Error(Code::startup, "a launcher did not name its run");
   const auto stage = parse_count(fields[2], 0, static_cast<int>(Badge::Stage::closed));
   return {parse_run_id(fields[0]), static_cast<int>(parse_count(fields[1], 0, INT_MAX)),
-          static_cast<Badge::Stage>(stage)};
+          static_cast<Badge::Stage>(stage), parse_count(fields[3], 0, UINT64_MAX),
+          parse_count(fields[4], 0, UINT64_MAX)};
 }
 
 std::string describe_outsider(const Badge& outsider, const RunId& own) {

@@ -370,6 +370,10 @@ class Endings(RendezvousTest):
         for job in jobs:
             job.await_text("ready")
         os.kill(self.processes(kill, machine=victim)[0], signal.SIGKILL)
+        if kill == "landfall-keeper":
+            jobs[1 - victim].await_text(f"waits for node {victim}, whose launcher has not answered")
+            relay.is_open.clear()
+            relay.break_connections()
         self.fails(jobs[1 - victim], "cannot tell whether", f"lost node {victim}")
         self.await_end_of_all()
 
@@ -377,7 +381,7 @@ class Endings(RendezvousTest):
         for victim in (0, 1):
             self.lose_behind_a_proxy_that_stays_open(victim, "--startup-timeout 1h", "landfall")
 
-    def test_one_without_a_last_word_is_missed_in_the_end(self):
+    def test_one_without_a_last_word_is_named_until_the_proxy_closes(self):
         for victim in (0, 1):
             self.lose_behind_a_proxy_that_stays_open(victim, "--startup-timeout 10s",
                                                      "landfall-keeper")

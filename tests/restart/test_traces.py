@@ -1,9 +1,13 @@
 """What launchers leave on their machines for their successors, also across a reboot."""
 
+import ctypes
 import shutil
+import socket
 
 from machines import ip, main_in_a_sandbox
 from test_returns import SAVER, ReturnsTest
+
+CLONE_NEWUTS = 0x04000000
 
 
 class AllKilled(ReturnsTest):
@@ -26,6 +30,15 @@ class AllKilled(ReturnsTest):
         self.crash(0, 1)
         self.boot_all(*self.line)
         self.all_fail("has had a checkpoint")
+
+    def test_take_no_other_job_at_an_old_address_for_their_own(self):
+        self.start_job(words=1000, options="--run-id run.1 --startup-timeout 6s")
+        self.kill_all(0, 1)
+        self.boot(1, f"--max-restarts 2 --run-id run.2 --rendezvous 10.20.30.9:{self.PORT}", SAVER)
+        self.boot(0, *self.line)
+        self.launchers[0].finish()
+        self.kill(1)
+        self.assertNotRegex(self.text, "run.[12]")
 
     def test_leave_another_run_id_free(self):
         self.start_job(words=1000)
@@ -53,6 +66,15 @@ class Crashes(ReturnsTest):
 
     def test_of_one_of_two_need_no_word_from_the_operator(self):
         self.outlive(2, 0, 1)
+
+    def test_nor_does_a_kill_after_a_change_of_host_name(self):
+        self.NODES, self.SPARES = 2, 0
+        self.assertEqual(ctypes.CDLL(None).unshare(CLONE_NEWUTS), 0)
+        self.start_job(words=1000, options="--startup-timeout 30s")
+        socket.sethostname("renamed")
+        self.kill(1)
+        self.boot(1, *self.line)
+        self.all_restore()
 
     def test_nor_a_spare_that_lives(self):
         self.outlive(2, 1, 1, 2)

@@ -167,7 +167,8 @@ void Guest::send(const Fields& fields) {
 
 bool Guest::agree_on_success(Time now) {
   if (!std::exchange(has_said_bye_, true)) send({message::kBye});
-  if (reached_host()) next_pulse_ = pulse_.ask(connection_.value(), party_.longest_silence(), now);
+  if (reached_host())
+    next_pulse_ = pulse_.ask(connection_.value(), 0, party_.longest_silence(), now);
   if (is_lost_) doubt_at_ = std::min(doubt_at_, now + party_.longest_absence());
   return has_succeeded_;
 }

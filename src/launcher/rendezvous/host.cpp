@@ -150,8 +150,8 @@ void Host::await_lost_guests(Time now) {
       std::min(std::exchange(give_up_at_, kNever), now + party_.longest_absence());
   for (Caller& caller : callers_) {
     if (!caller.node || hub_.has_finished(*caller.node)) continue;
-    next_pulse_ =
-        std::min(next_pulse_, caller.pulse.ask(caller.connection, party_.longest_silence(), now));
+    next_pulse_ = std::min(next_pulse_, caller.pulse.ask(caller.connection, *caller.node,
+                                                         party_.longest_silence(), now));
   }
   if (next_pulse_ != kNever) return;
   for (const auto& [node, reason] : losses_) {

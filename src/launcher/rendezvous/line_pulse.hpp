@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/format.hpp"
+#include "base/log.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "launcher/rendezvous/tls_connection.hpp"
 
@@ -20,13 +21,17 @@ class LinePulse {
     return true;
   }
 
-  /// While there is nothing else to wait for. Ends the connection after `limit` without an answer.
-  /// Returns when it is due again.
-  Time ask(TlsConnection& connection, Duration limit, Time now) {
+  /// While there is nothing else to wait for. Tells the user after each `limit` without an answer,
+  /// and waits on, since a paused node may still succeed. Returns when it is due again.
+  Time ask(TlsConnection& connection, int node, Duration limit, Time now) {
     if (now < next_question_) return next_question_;
-    if (unanswered_++ == kQuestions)
-      connection.give_up(
-          fmt::format("its launcher has not answered for {}", format_duration(limit)));
+    if (unanswered_ > 0 && unanswered_ % kQuestions == 0) {
+      log_without_waiting(
+          format_log_line("waits for node {}, whose launcher has not answered for {}: it is "
+                          "paused, or dead behind a proxy",
+                          node, format_duration(limit * (unanswered_ / kQuestions))));
+    }
+    ++unanswered_;
     connection.send({kPulse, kQuestion});
     return next_question_ = now + limit / kQuestions;
   }

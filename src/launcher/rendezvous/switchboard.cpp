@@ -53,8 +53,9 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
         });
   }
 
-  TlsConnection call(const tcp::endpoint& target) {
+  TlsConnection call(const tcp::endpoint& target, std::uint64_t seeks) {
     const auto secured = make_socket();
+    secured->seeks = seeks;
     secured->call({target});
     return TlsConnection(secured);
   }
@@ -129,8 +130,8 @@ Switchboard::Switchboard(EventLoop& loop, std::string_view token, Badge own)
 
 Switchboard::~Switchboard() { stop_listening(); }
 
-TlsConnection Switchboard::call(const SocketAddress& address) {
-  return state_->call(to_asio(address));
+TlsConnection Switchboard::call(const SocketAddress& address, std::uint64_t seeks) {
+  return state_->call(to_asio(address), seeks);
 }
 
 TlsConnection Switchboard::call(const TcpEndpoint& endpoint) { return state_->call(endpoint); }

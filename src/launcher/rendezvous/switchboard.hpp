@@ -14,7 +14,8 @@ class Switchboard {
   Switchboard& operator=(const Switchboard&) = delete;
   ~Switchboard();
 
-  TlsConnection call(const SocketAddress& address);
+  /// `seeks` is as in Badge.
+  TlsConnection call(const SocketAddress& address, std::uint64_t seeks = 0);
   /// Looks the host up afresh, without waiting. If that is slow, the last answer serves. Always for
   /// the same endpoint, and one call at a time.
   TlsConnection call(const TcpEndpoint& endpoint);

@@ -152,6 +152,7 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
   std::vector<Fields> messages;
   Time dialed_at = clock_now();
   Duration idle_limit{};
+  std::uint64_t seeks = 0;  ///< As in Badge.
   bool authenticated = false;
   Fault fault = Fault::none;
   std::string ending;
@@ -242,7 +243,9 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
 
   /// Each side writes before it reads, so that the one that is turned away learns why.
   void show_badge() {
-    writing_ = pack({encode(gate_->own)});
+    Badge own = gate_->own;
+    own.seeks = seeks;
+    writing_ = pack({encode(own)});
     asio::async_write(tls_, asio::buffer(writing_), then([this] {
                         writing_.clear();
                         read_message();
@@ -250,6 +253,9 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void check_badge(const Badge& other) {
+    if ((seeks != 0 && seeks != other.incarnation) ||
+        (other.seeks != 0 && other.seeks != gate_->own.incarnation))
+      return end(asio::error::operation_aborted);
     if (gate_->admits(other)) {
       authenticated = true;
       return write_queued();

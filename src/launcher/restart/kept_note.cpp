@@ -68,7 +68,8 @@ KeptNote::KeptNote(const std::string& name)
   // The predecessor may have died before it could.
   if (!synced_.empty()) ::fsync(on_disk_.fd->get());
   text_ = read_all(in_memory_.fd);
-  if (text_.empty()) write(synced_);
+  is_from_disk_ = text_.empty();
+  if (is_from_disk_) write(synced_);
 }
 
 KeptNote::~KeptNote() {

@@ -25,6 +25,8 @@ class KeptNote {
 
   /// At first the predecessor's, or empty.
   const std::string& text() const { return text_; }
+  /// Whether that came from the disk, which may be a copy of another machine's.
+  bool is_from_disk() const { return is_from_disk_; }
   void write(std::string text);
   /// Never waits, and is called again until the disk has the text.
   void copy_to_disk();
@@ -49,6 +51,7 @@ class KeptNote {
   std::string synced_;
   std::string syncing_;
   std::future<bool> sync_;
+  bool is_from_disk_ = false;
 };
 
 }  // namespace landfall

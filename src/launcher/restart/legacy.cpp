@@ -20,8 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kLookPeriod = std::chrono::seconds(1);
 
-/// A reboot changes none of this. A copy of the machine has other cards, and a container on it
-/// another network namespace.
+/// A reboot changes none of this, and a copy of the machine has other cards.
 std::string describe_machine() {
   utsname names{};
   ::uname(&names);
@@ -32,8 +31,13 @@ std::string describe_machine() {
     if (fs::exists(card / "device", ignored) && std::ifstream(card / "address") >> address)
       cards.insert(address);
   }
-  return fmt::format("{} {} {}", names.nodename, fmt::join(cards, ","),
-                     fs::read_symlink("/proc/self/ns/net", ignored).string());
+  return fmt::format("{} {}", names.nodename, fmt::join(cards, ","));
+}
+
+/// Containers may share the folders.
+std::string describe_network() {
+  std::error_code ignored;
+  return fs::read_symlink("/proc/self/ns/net", ignored);
 }
 
 /// Projects that share a machine do not know each other's run ids.
@@ -61,13 +65,17 @@ std::string text_of(const Vote& vote) {
 }  // namespace
 
 Legacy::Legacy(const Meeting& meeting, int launcher, Time now)
-    : vote_(name_note("vote", meeting, launcher, describe_machine())),
+    : vote_(name_note("vote", meeting, launcher, describe_network())),
+      machine_(describe_machine()),
       trace_(name_note("run", meeting, launcher, describe_run(meeting.run))),
       token_(hash_text(meeting.token)),
       directory_(trace().run == 0 ? "" : trace_.text().substr(trace_.text().find('\n') + 1)),
       next_look_(now + kLookPeriod) {}
 
-Vote Legacy::vote() const { return vote_in(vote_.text()); }
+Vote Legacy::vote() const {
+  const Vote found = vote_in(vote_.text());
+  return vote_.is_from_disk() && vote_.text() != text_of(found) + machine_ ? Vote{} : found;
+}
 
 std::string Legacy::line_of(const RunTrace& trace) const {
   return fmt::format("{} {} {} {} {:d} {};\n", token_, trace.run, trace.ballot, trace.ended,
@@ -96,7 +104,7 @@ void Legacy::advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_st
     }
     return Vote{};
   };
-  if (status.vote.run != 0) vote_.write(text_of(status.vote));
+  if (status.vote.run != 0) vote_.write(text_of(status.vote) + machine_);
   // Once the vote is on the disk, attempts wait for that. The first need not.
   const bool has_begun =
       have_ranks_started || (status.run != 0 && status.phase == LauncherPhase::idle);

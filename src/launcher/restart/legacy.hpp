@@ -26,7 +26,8 @@ class Legacy {
  private:
   std::string line_of(const RunTrace& trace) const;
 
-  KeptNote vote_;
+  KeptNote vote_;  ///< A Vote, and then the machine.
+  std::string machine_;
   KeptNote trace_;         ///< A line for the RunTrace, and then the directory.
   std::uint64_t token_;    ///< A hash. It stays out of the names of files, which other users see.
   std::string directory_;  ///< Packed.

@@ -89,7 +89,8 @@ Mesh::Mesh(Party party, std::uint64_t incarnation, Meeting meeting, EventLoop& l
       own_{party_.node, incarnation},
       meeting_(std::move(meeting)),
       loop_(loop),
-      switchboard_(loop, meeting_.token, {meeting_.run, party_.node}) {
+      switchboard_(loop, meeting_.token,
+                   {.run = meeting_.run, .launcher = party_.node, .incarnation = incarnation}) {
   switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node, party_.nodes,
                       meeting_.detours);
 }
@@ -270,6 +271,7 @@ void Mesh::take_answer(const LauncherId& id, Dialer& dialer, bool knows_few, Tim
   // also ends a connection that a stopped peer has let fill up, and that TCP probes ever less.
   connection.watch_while_idle(party_.silence);
   addresses_[id].host = connection.peer_address();
+  addresses_[id].is_recalled = false;
   connection.send({kWant, line.is_wanted_here ? "1" : "0"});
   if (wants_all_ || knows_few) {
     Fields directory{kDirectory};
@@ -349,7 +351,9 @@ void Mesh::keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time n
         ways.empty() ? IpAddress::loopback() : ways[dialer.tries++ % ways.size()];
     dialer.has_choice = ways.size() > 1;
     dialer.is_on_detour = host != host_of(id);
-    dialer.call = switchboard_.call(address_of(meeting_.endpoint, host, id.launcher));
+    const bool is_recalled = addresses_.contains(id) && addresses_.at(id).is_recalled;
+    dialer.call = switchboard_.call(address_of(meeting_.endpoint, host, id.launcher),
+                                    is_recalled ? id.incarnation : 0);
     const Duration longest = is_urgent ? kLongestPause : kUnhurriedPause;
     dialer.pause = std::clamp(2 * dialer.pause, kShortestPause, longest);
     const Duration probing = is_urgent ? kProbingPeriod : kUnhurriedPause;
@@ -391,13 +395,14 @@ void Mesh::follow_name(Time now) {
 }
 
 void Mesh::add_entry(Fields& directory, const LauncherId& id, Time now) const {
+  if (addresses_.at(id).is_recalled) return;
   const bool is_live = lines_.contains(id) && lines_.at(id).is_heard(now);
   directory.insert(directory.end(),
                    {std::to_string(id.launcher), std::to_string(id.incarnation), host_of(id).text(),
                     addresses_.at(id).detours, is_live ? "1" : "0"});
 }
 
-void Mesh::learn_addresses(const Fields& directory, IpAddress sender_address) {
+void Mesh::learn_addresses(const Fields& directory, IpAddress sender_address, bool is_recalled) {
   for (std::size_t at = 1; at + 5 <= directory.size(); at += 5) {
     const LauncherId id{number_in(directory[at], -1), number_in(directory[at + 1])};
     if (id == own_ || id.incarnation == 0 || id.launcher < 0 || id.launcher >= party_.nodes)
@@ -408,7 +413,8 @@ void Mesh::learn_addresses(const Fields& directory, IpAddress sender_address) {
     const std::optional<IpAddress> address = IpAddress::parse(directory[at + 2]);
     // The sender's loopback is the sender's machine.
     if (is_news && address)
-      addresses_[id] = {address->is_loopback() ? sender_address : *address, directory[at + 3]};
+      addresses_[id] = {address->is_loopback() ? sender_address : *address, directory[at + 3],
+                        is_recalled};
   }
 }
 
@@ -420,7 +426,7 @@ std::string Mesh::directory() const {
 }
 
 void Mesh::recall(const std::string& directory) try {
-  learn_addresses(unpack(directory), IpAddress::loopback());
+  learn_addresses(unpack(directory), IpAddress::loopback(), true);
 } catch (const Error&) {
   // A crash has torn it.
 }

@@ -103,7 +103,8 @@ class Mesh {
   };
   struct Whereabouts {
     IpAddress host;
-    std::string detours;  ///< As it has offered them.
+    std::string detours;       ///< As it has offered them.
+    bool is_recalled = false;  ///< The machine may have gone to another job since.
   };
   struct Caller {
     TlsConnection connection;
@@ -124,7 +125,7 @@ class Mesh {
   void keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time now);
   void follow_name(Time now);
   void add_entry(Fields& directory, const LauncherId& id, Time now) const;
-  void learn_addresses(const Fields& directory, IpAddress sender_address);
+  void learn_addresses(const Fields& directory, IpAddress sender_address, bool is_recalled = false);
   void spread_addresses(Time now);
 
   Party party_;

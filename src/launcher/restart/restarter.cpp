@@ -400,6 +400,7 @@ class Restarter {
     if (const int late = attempt_->line.late_place(); late >= 0) supervisor.outcome().blame(late);
     if (outcome.failed()) agreement_.note_failure(outcome.cause());
     const int ranks = attempt_->launch.end_rank() - attempt_->launch.first_rank();
+    agreement_.note_may_rerun(outcome.may_rerun());
     agreement_.note_progress(progress_of(attempt_->launch, outcome));
     if (!supervisor.is_over()) return;
 
