@@ -14,3 +14,5 @@
 **Cause** The descriptor has a wrong address or stride, and is that of a sound array. So Landfall cannot refuse it.
 
 **Test** The expected failure `known.fortran-compiler-passes-wrong-elements`. It fails outright if a form is wrong only through Landfall.
+
+`known.fortran-errs-without-landfall` shows the stale copy, the section of strings and the parameterized type in a standard program that has no Landfall.

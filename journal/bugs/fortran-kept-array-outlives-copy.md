@@ -14,3 +14,5 @@
 **Cause** gfortran passes a copy, and describes it as it does a variable.
 
 **Test** The expected failure `known.fortran-kept-array-outlives-copy` has all three.
+
+`known.fortran-errs-without-landfall` shows the stale copy, the section of strings and the parameterized type in a standard program that has no Landfall.

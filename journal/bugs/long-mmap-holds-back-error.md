@@ -12,6 +12,12 @@ another program 0.4.1 gave the error after 0.3 s.
 
 The same holds for the owner of [lent blocks](../copy-or-lend.md) while a lane writes them. A neighbour that reads them was held too, which [is fixed](../reader-thread.md).
 
+**Fix, for static variables.** No lane writes them [any more](static-atomic-is-lost.md). Two more waits were behind that one. A rank shut its gate with `mprotect` though it had lent nothing,
+and the search for deadlocks read memory through `/proc` beside a thread that ran. The script has since passed.
+
+**What is left.** A rank that has lent blocks still waits. So does one that takes a page fault of its own: in a job of six PEs, the waiting thread stood in `lock_mm_and_find_vma`.
+For that reason the script did not become an ordinary test.
+
 **Not tried.** A killed lane that has yet to get the lock copies nothing, so the PE need not wait for it. But the PE cannot tell that from a lane that is within its copy.
 `process_mrelease` on the killed engine would take away what such a lane copies from, but only where that is private memory.
 

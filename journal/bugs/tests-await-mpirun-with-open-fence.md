@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** That one and `test_the_deadline_names_the_missing_rank`, in `launch.other_launchers.OpenMpi`.
+**Test.** That one and `test_the_deadline_names_the_missing_rank`, in `launch.other_launchers.OpenMpi`. That `mpirun` ends is checked by `test_mpirun_ends_after_the_deadline`, whose fence has one rank.

@@ -35,8 +35,6 @@ constexpr Duration kMachineLookInterval = 100ms;
 constexpr Duration kTimeToEndMpi = 750ms;
 /// In silence limits. Far more than a harmless pause or cut.
 constexpr int kPatienceWithLostJob = 4;
-/// Few, since each reads all of /proc.
-constexpr int kLooksAtStoppedRank = 4;
 constexpr std::string_view kEngineName = "landfall-engine";
 
 Duration time_for_errors(const Settings& settings) { return settings.silence / 3 * 5; }
@@ -105,8 +103,8 @@ Time Supervisor::deadline() const {
   const Time own =
       std::min(advanced_at_ + kTick, leftovers_ ? leftovers_->deadline() : next_sweep_);
   if (hung_up_) return own;
-  return std::min({own, next_look_, next_machine_look_, gather_.deadline(), rendezvous_.deadline(),
-                   ranks_are_gone() ? end_of_grace_ : kNever});
+  return std::min({own, next_look_, next_mpi_look_, next_machine_look_, gather_.deadline(),
+                   rendezvous_.deadline(), ranks_are_gone() ? end_of_grace_ : kNever});
 }
 
 void Supervisor::excuse_own_pause(Time now) {
@@ -162,6 +160,7 @@ void Supervisor::talk(Time now) {
     outcome_.note_error("the ranks on other machines have not finished");
   }
   if (now >= next_look_) look(now);
+  if (now >= next_mpi_look_) look_for_stopped_mpi(now);
   if (now >= next_machine_look_) look_for_lost_mpi(now);
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
   if (ranks_are_gone()) outcome_.note_end_of_ranks(launch_.end_rank() - launch_.first_rank());
@@ -376,7 +375,6 @@ void Supervisor::look(Time now) {
     lost_since_ = kNever;
     return;
   }
-  if (now >= next_mpi_look_) look_for_stopped_mpi(now);
   if (launch_.seat) look_for_lost_job(now);
 }
 
@@ -387,18 +385,18 @@ bool Supervisor::is_unwatched(const Rank& rank) const {
 
 /// The other ranks would wait for it in MPI's calls, which have no deadline.
 void Supervisor::look_for_stopped_mpi(Time now) {
-  const Duration limit = std::max(settings_.startup_timeout, settings_.silence);
-  next_mpi_look_ = now + limit / kLooksAtStoppedRank;
-  if (std::ranges::none_of(running_, [&](const auto& each) { return is_unwatched(each.second); }))
-    return;
-  const ProcessTable table;
-  const bool is_suspended = is_stopped(::getppid());
-  for (auto& [pid, rank] : running_) {
-    const bool counts = !is_suspended && is_unwatched(rank) && any_stopped(table.family(pid));
-    rank.stopped_looks = counts ? rank.stopped_looks + 1 : 0;
-    if (rank.stopped_looks <= kLooksAtStoppedRank) continue;
-    return fail(fmt::format("{} uses MPI, and has been stopped for {}",
-                            launch_.layout.name_rank(rank.number), format_duration(limit)));
+  std::map<int, pid_t> roots;
+  const bool looks = !is_paused_ && !outcome_.failed();
+  for (const auto& [pid, rank] : running_) {
+    if (looks && is_unwatched(rank)) roots[rank.number] = pid;
+  }
+  if (!roots.empty() && is_stopped(::getppid())) roots.clear();
+  next_mpi_look_ = roots.empty() ? next_look_ : now + StoppedRanks::kLookPeriod;
+  if (const auto found = stopped_ranks_.look(
+          roots, time_for_errors(settings_) - kTimeToEndMpi - StoppedRanks::kLookPeriod,
+          std::max(settings_.startup_timeout, settings_.silence))) {
+    fail(fmt::format("{} uses MPI, and has been stopped for {}",
+                     launch_.layout.name_rank(found->rank), format_duration(found->limit)));
   }
 }
 

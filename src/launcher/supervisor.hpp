@@ -7,6 +7,7 @@
 #include "launcher/keeper.hpp"
 #include "launcher/leftovers.hpp"
 #include "launcher/outcome.hpp"
+#include "launcher/pmi/stopped_ranks.hpp"
 #include "launcher/process_table.hpp"
 #include "launcher/rendezvous/event_loop.hpp"
 #include "launcher/spawn.hpp"
@@ -76,7 +77,6 @@ class Supervisor {
     int number = 0;
     std::optional<Time> told_to_end{};
     std::uint64_t context_switches = 0;  ///< At the last look.
-    int stopped_looks = 0;
   };
 
   bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
@@ -135,6 +135,7 @@ class Supervisor {
   bool is_paused_ = false;
   Time lost_since_ = kNever;  ///< Every look since has found the job lost.
   Time next_look_ = kNever;
+  StoppedRanks stopped_ranks_;
   Time next_mpi_look_;
   Time next_machine_look_;
   Time interrupted_at_ = kNever;

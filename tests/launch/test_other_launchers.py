@@ -152,6 +152,13 @@ class OpenMpi(JoinTest):
         self.assertIn("started 2 ranks, but each would join a job of its own", job.text)
         self.assertNotIn("sum", job.text)
 
+    def test_mpirun_ends_after_the_deadline(self):
+        """Only one rank is in the fence, so PMIx cannot release that twice."""
+        job = self.mpirun("sh", "-c", '[ $PMIX_RANK = 0 ] || exec sleep 1h; exec "$@"', "sh",
+                          GATHER, "gather=1", LANDFALL_STARTUP_TIMEOUT="1s")
+        self.assertEqual(job.finish(), 1, job.text)
+        self.assertIn("did not join within 1s", job.text)
+
     def test_a_rank_that_has_exited_is_not_awaited(self):
         job = self.mpirun("sh", "-c", '[ $PMIX_RANK = 1 ] || exec "$@"', "sh", *REPORTS_STATUS,
                           GATHER, "gather=1", LANDFALL_STARTUP_TIMEOUT="1h",

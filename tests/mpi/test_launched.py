@@ -86,8 +86,13 @@ class Endings(MpiTest):
         self.assert_no_files_are_left()
 
     def test_a_rank_that_stays_stopped_outside_a_job_is_a_failure(self):
-        job = self.launch("--nodes 2 --startup-timeout 8s", RANK, "init", "stop@1", "receive")
-        self.fails(job, "rank 1 (node 1) uses MPI, and has been stopped for 8")
+        job = self.launch("--nodes 2 --startup-timeout 1h", "sh", "-c", '"$@"; exit', "sh",
+                          RANK, "init", "stop@1", "receive")
+        self.fails(job, "rank 1 (node 1) uses MPI, and has been stopped for 4s")
+
+    def test_ranks_that_are_all_stopped_get_the_startup_timeout(self):
+        job = self.launch("--nodes 1 --startup-timeout 8s", RANK, "init", "stop")
+        self.fails(job, "uses MPI, and has been stopped for 8")
 
     def test_an_exit_without_mpi_finalize_is_a_failure(self):
         job = self.launch("--nodes 2", RANK, *"init describe exit@1 receive".split())

@@ -14,3 +14,4 @@ target_sources(landfall_launcher PRIVATE mpi_files.cpp service.cpp)
 set_source_files_properties(service.cpp TARGET_DIRECTORY landfall_launcher
                             PROPERTIES COMPILE_DEFINITIONS LANDFALL_BIN_TO_LIB="${bin_to_lib}")
 add_dependencies(landfall_launcher landfall-pmi)
+target_sources(landfall_launcher PRIVATE stopped_ranks.cpp)

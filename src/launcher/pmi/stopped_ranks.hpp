@@ -1,0 +1,36 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace landfall {
+
+/// Finds a stopped rank among those that use only MPI. The others would wait for it without end.
+class StoppedRanks {
+ public:
+  static constexpr Duration kLookPeriod = std::chrono::milliseconds(250);
+
+  struct Overdue {
+    int rank;
+    Duration limit;
+  };
+
+  /// `roots` has the process that was started for each such rank. If all are stopped, the whole job
+  /// may be suspended, and `limit_for_all` holds. It counts its looks, and so not its own pauses.
+  std::optional<Overdue> look(const std::map<int, pid_t>& roots, Duration limit,
+                              Duration limit_for_all);
+
+ private:
+  struct MpiProgram {
+    pid_t pid = 0;
+    Duration stopped{};
+  };
+
+  std::map<int, MpiProgram> programs_;  ///< By rank.
+};
+
+}  // namespace landfall
