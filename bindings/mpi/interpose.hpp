@@ -9,9 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/scope_exit.hpp"
 #include "loader/calls.hpp"
-#include "own_calls.hpp"
 
 namespace landfall::mpi {
 
@@ -51,15 +49,7 @@ int refuse_missing(const char* name);
 template <Name name, class... Arguments>
 int call_mpi(Arguments... arguments) {
   static const auto kOwn = reinterpret_cast<int (*)(Arguments...)>(mpi_definition(name.text));
-  if (kOwn == nullptr) return refuse_missing(name.text);
-  if constexpr (OwnCalls::is_poll(name.text)) {
-    if (!OwnCalls::has_polled) OwnCalls::has_polled = true;
-    return kOwn(arguments...);
-  } else {
-    ++OwnCalls::begun;
-    const ScopeExit counts([] { ++OwnCalls::ended; });
-    return kOwn(arguments...);
-  }
+  return kOwn != nullptr ? kOwn(arguments...) : refuse_missing(name.text);
 }
 
 /// MPI's own function `name`, for one that its header declares.

@@ -94,7 +94,6 @@ std::vector<Replacement> observed_calls() {
   LANDFALL_OBSERVE_ALL(LANDFALL_MPI_STARTED_SENDS, .begins_work = true)
   LANDFALL_OBSERVE_ALL(LANDFALL_MPI_OTHER_STARTS, .begins_work = true, .is_reported = false)
   LANDFALL_OBSERVE_ALL(LANDFALL_MPI_WINDOW_MAKERS, .opens_window = true, .is_reported = false)
-  LANDFALL_OBSERVE_ALL(LANDFALL_MPI_OTHER_WAITS, .is_reported = false)
   return calls;
 }
 

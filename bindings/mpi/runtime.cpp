@@ -61,12 +61,12 @@ void Runtime::start() {
 void Runtime::stop() {
   if (!running.exchange(false)) return;
   Runtime& runtime = *instance;
+  runtime.fault_watch_.stop();
   runtime.requests.stop_watching();
   runtime.size_rule.stop_watching();
   if (job_failure_raised()) return;
   // Leaving comes first, since it fails the calls of ranks that still expect this one.
   runtime.job.leave();
-  runtime.fault_watch_.stop();  // After a fault, the rest of MPI_Finalize may wait for ever.
   if (runtime.options.report) {
     const std::string text = runtime.report_.text(runtime.own_world_);
     if (runtime.job.rank() == 0) std::fputs(text.c_str(), stderr);

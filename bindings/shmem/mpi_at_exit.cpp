@@ -30,14 +30,14 @@ std::uintptr_t comm_self() {
 }  // namespace
 
 // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, newest first.
-void divert_mpi_finalize(void (*instead)()) {
+void at_mpi_finalize(int (*first)()) {
   const std::uintptr_t self = comm_self();
   if (self == 0 || !answers_yes("PMPI_Initialized") || answers_yes("PMPI_Finalized")) return;
   const auto copy_nothing =
       +[](void*, int, void*, void*, void*, int* copies) { return *copies = 0; };
   int key = 0;
   void* const nothing = nullptr;
-  if (call_mpi("PMPI_Comm_create_keyval", copy_nothing, instead, &key, nothing))
+  if (call_mpi("PMPI_Comm_create_keyval", copy_nothing, first, &key, nothing))
     call_mpi("PMPI_Comm_set_attr", self, key, nothing);
 }
 

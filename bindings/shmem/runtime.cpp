@@ -7,6 +7,7 @@
 #include <atomic>
 #include <chrono>
 #include <condition_variable>
+#include <csignal>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -34,6 +35,7 @@ constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
 constexpr auto kLongestParking = std::chrono::seconds(60);
 /// For a thread that keeps the lock of a stream or a Fortran unit.
 constexpr auto kTimeToFlush = std::chrono::seconds(5);
+constexpr auto kTimeToFinalize = std::chrono::seconds(4);
 
 bool is_under_landfall_run() { return std::getenv("LANDFALL_RANK") != nullptr; }
 
@@ -180,6 +182,20 @@ void guard_handlers_against_idle_threads() try {
   skip_handlers(ending_status, "this PE has other threads");
 }
 
+/// For a handler that calls MPI_Finalize, which may wait for PEs that are gone.
+int limit_this_handler() try {
+  static std::atomic<bool> has_returned = false;
+  if (std::atexit([] { has_returned = true; }) != 0) return 0;  // That one runs next.
+  start_quiet_thread([] {
+    for (Duration waited{}; waited < kTimeToFinalize; waited += kWatchPeriod)
+      std::this_thread::sleep_for(kWatchPeriod);
+    if (!has_returned) skip_handlers(ending_status, "one is slow to finalize MPI in a failed job");
+  }).detach();
+  return 0;
+} catch (const std::exception&) {
+  return 0;  // The launcher's grace is then the limit.
+}
+
 /// For the first thread that ends this PE. Destructors would free memory that running threads use.
 [[noreturn]] void exit_with_handlers_if_alone(int status) {
   // This ends the threads of an idle OpenMP pool.
@@ -191,10 +207,9 @@ void guard_handlers_against_idle_threads() try {
   if (!*is_alone) {
     if (!others_stay_parked(kWatchPeriod / 10)) skip_handlers(status, "this PE has other threads");
     guard_handlers_against_idle_threads();
+    await_others();
   }
-  // It would wait for PEs that are gone. glibc's exit goes on with the next handler instead. But
-  // mpirun calls no job a success without it.
-  if (status != 0 || is_under_landfall_run()) divert_mpi_finalize([] { std::exit(ending_status); });
+  if (status != 0) at_mpi_finalize(limit_this_handler);
   if (runtime != nullptr && runtime->process == getpid()) {
     const std::scoped_lock awaits_the_watchers_flush(runtime->mutex);
   }
@@ -251,7 +266,13 @@ void note_status_at_exit() {
     runtime->job.abort(fmt::format("exit status {}", exit_status));
     allow_for_others(exit_status);
   }
-  if (clock_now() < earliest_exit.load()) flush_output();
+  // A thread or a signal's handler would meanwhile use what the destructors have freed.
+  if (clock_now() >= earliest_exit.load() || !is_only_program_thread().value_or(false)) return;
+  for (const int timer : {SIGALRM, SIGVTALRM, SIGPROF}) std::signal(timer, SIG_IGN);
+  sigset_t all{};
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
+  flush_output();
   await_others();
 }
 

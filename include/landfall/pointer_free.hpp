@@ -75,8 +75,9 @@ concept ShownPlain = sizeof(T) <= (8 << 20) && requires {
 #endif
 // NOLINTEND(modernize-avoid-c-arrays)
 
+/// No union would pass, and an anonymous one crashes GCC.
 template <class T>
-concept CopiesAsPlain = std::is_trivially_copyable_v<T> && ShownPlain<T>;
+concept CopiesAsPlain = !std::is_union_v<T> && std::is_trivially_copyable_v<T> && ShownPlain<T>;
 
 // An aggregate has a member with a pointer if AnyMember can initialize that member, and
 // PlainMember cannot. The two must differ
@@ -196,14 +197,14 @@ constexpr bool find_pointer() {
   } else if constexpr (kIsPlainData<T> || sizeof(T) < sizeof(void*)) {
     return false;
   } else if constexpr (kWrapsPointer<T>.has_value()) {
-    return kWrapsPointer<T> == true;
+    return kWrapsPointer<T>.value_or(true);
   } else {
     constexpr std::optional<bool> kFound = members_hold_pointer<T>();
     // No probe tells a const reference from a value.
     constexpr bool kMayHoldReference =
         !std::is_standard_layout_v<T> && !std::is_move_assignable_v<T>;
-    if constexpr (kFound == true || (kFound == false && !kMayHoldReference)) {
-      return kFound == true;
+    if constexpr (kFound.value_or(false) || (kFound.has_value() && !kMayHoldReference)) {
+      return kFound.value_or(true);
     } else {
       return !CopiesAsPlain<T>;
     }

@@ -16,6 +16,8 @@ Otherwise it does not compile, until the program sets `kIsPlainData` for it.
 **Tried and failed.** GCC cannot cast to an array of no elements, which lets Clang judge a type of any size at no cost. Clang cannot cast into a union, which lets GCC judge a type that is not literal.
 Constant initialization judges those under both, but tells only at run time.
 
+An independent tester (a model) then crashed GCC with an anonymous union. Unions no longer reach the cast.
+
 **What is left.** GCC 12 and 13 skip a class's array members in that check. They accept `constexpr auto a = std::bit_cast<A>(0L)` for `struct A { int* p[1]; }`, without Landfall.
 So an array of pointers still passes where no aggregate shows it. The expected failure is `known.compiler-overlooks-array-of-pointers`.
 

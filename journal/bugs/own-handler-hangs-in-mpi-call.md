@@ -1,16 +1,19 @@
-# Under `mpirun`, ranks with their own error handler hung in MPI's calls after a cut
+# Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut
+
+**Open.** A fix was built, and undone.
 
 **Found by** a model that read the manual, which stated it as a limit.
 
-**How it showed.** Under `MPI_ERRORS_RETURN`, which mpi4py sets, a rank waited in `MPI_Recv` for one that was paused or cut off. It printed the cause, and waited on.
+**How it shows.** Under `MPI_ERRORS_RETURN`, a rank waits in `MPI_Recv` for one that is paused or cut off. It prints the cause, and waits on.
 
-**Cause.** The preload ended no process that had asked to handle errors, and `mpirun` acts only once a rank exits.
+**Cause.** The preload ends no process that has asked to handle errors, and cannot make MPI's own calls return. `mpirun` acts only once a rank exits.
 
-**Fix.** The preload now also sees the receives, probes, window calls and collective file calls, and counts each call that it passes on.
-After a fault it ends a rank that stands still in them. One that computes still gets the error in its next carried call. It first flushes all C streams and Fortran units, where it flushed only `stdout`.
+**Tried and undone.** The preload counted the calls that it passed on, and after a fault ended a rank that stood still in them. The hang was gone. But an independent tester (a model) showed
+that it also ended a rank that polled while it worked, one whose second thread listened, and one that waited for a live rank. `mpirun` then killed a rank in its emergency save, which is worse than a hang.
 
-**Considered.** To make those calls return, each would have to become a loop of tests. MPI would keep the buffers, and a blocking collective does not match a started one.
+Knowing each call's peers would mend those three. It would not mend a fourth: a program may go on with MPI alone after a pause of 5 s, as 0.5.0 promised.
+At that moment, such a pause looks like one that never ends. So no rule keeps both that promise and the 5 s.
 
-**Cost.** Two atomic additions for each such call.
+**Kept.** Under the default handler, the rank now flushes all C streams and Fortran units, where it flushed only `stdout`.
 
-**Test.** `test_a_rank_with_its_own_handler_does_not_wait_in_mpi_for_ever` in `launched.Handlers`, under both MPIs.
+**Test.** The expected failure `known.own-handler-hangs-in-mpi-call`.

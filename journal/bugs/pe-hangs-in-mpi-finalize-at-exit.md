@@ -6,9 +6,10 @@
 
 **Cause.** [PEs within MPI end by themselves](shmem-with-mpi-loses-output-and-status.md), and `MPI_Finalize` waited for the dead one.
 
-**Fix.** Before its handlers, the PE sets an attribute on `MPI_COMM_SELF`, whose callback is the first thing that `MPI_Finalize` runs. That calls `exit` again, and glibc goes on with the next handler.
-The rest of the handler that made the call is left out.
+**Fix.** A PE whose status is not 0 sets an attribute on `MPI_COMM_SELF`, whose callback is the first thing that `MPI_Finalize` runs. From then on that handler has 4 s.
+After those the PE says that it skips the rest.
 
-**Considered.** A deadline for the handlers would cut slow ones short. An answer from the launcher would let any program's `MPI_Finalize` succeed in a failed job.
+**Tried and undone.** The callback called `exit` again, so that glibc went on with the next handler. An independent tester (a model) lost an `ofstream` that way with status 0,
+and a second, guarded `MPI_Finalize` hung within the first.
 
 **Test.** `shmem.mpi_finalize_after_a_death` and `shmem.mpi_finalize_after_global_exit`.

@@ -8,6 +8,9 @@
 
 **Fix.** Under another launcher, each PE that fails stays for a while after its exit handlers. A PE that computes flushes as soon as its watcher sees the failure.
 
+At first any PE waited so, and another tester (a model) crashed one with a thread or an `alarm` that used destroyed objects. Now it blocks its signals, and one with threads waits before its handlers.
+One that returns from `main` beside a thread does not wait.
+
 **Cost.** Such a job ends up to 3 s later.
 
 **Not ours to fix.** When a PE is killed, `mpiexec` sends the others SIGKILL at once, and any program loses its buffers so.

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/valgrind.hpp"
 #include "rma/ordinary_memory.hpp"
 #include "rma/run_atomic.hpp"
 
@@ -29,9 +30,9 @@ template <class Word>
 
 /// Touches each aligned word once. The program orders this with its own accesses through other
 /// processes, which ThreadSanitizer cannot follow.
-[[gnu::no_sanitize("thread", "address"), gnu::noinline]] void apply(const Errand& errand,
-                                                                    std::byte* place,
-                                                                    std::byte* data) {
+__attribute__((no_sanitize("thread", "address"), noinline)) void apply(const Errand& errand,
+                                                                       std::byte* place,
+                                                                       std::byte* data) {
   if (errand.opcode == Opcode::atomic) {
     const std::uint64_t old = run_atomic(place, errand.operands);
     std::memcpy(data, &old, sizeof old);
@@ -54,9 +55,11 @@ bool is_open(const Extent& addresses, bool writes) {
   const std::uint64_t end = addresses.offset + addresses.bytes;
   std::uint32_t unused = 0;
   for (std::uint64_t at = addresses.offset / 4 * 4; at < end; at = (at | (page - 1)) + 1) {
+    VALGRIND_DISABLE_ERROR_REPORTING;  // The word may be padding.
     const long result =
         writes ? syscall(SYS_futex, &unused, FUTEX_WAKE_OP_PRIVATE, 0, 0L, at, kChangesNothing)
                : syscall(SYS_futex, at, FUTEX_CMP_REQUEUE_PRIVATE, 0, 0L, &unused, 0);
+    VALGRIND_ENABLE_ERROR_REPORTING;
     if (result < 0 && errno == EFAULT) return false;
   }
   return true;
@@ -104,6 +107,7 @@ bool ErrandRunner::carry_out(const Errand& errand, std::byte* data) {
   const bool writes = errand.opcode != Opcode::read;
   // Before the lock, so that a slow page does not hold back the rank's error.
   const bool is_plain = is_open({address, errand.bytes}, writes);
+  mark_defined({data, errand.bytes});  // An earlier get may have left padding here.
   const std::scoped_lock lock(mutex_);
   if (node_.has_halted()) return false;
   if (is_plain) return apply(errand, reinterpret_cast<std::byte*>(address), data), true;

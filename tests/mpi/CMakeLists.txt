@@ -95,8 +95,7 @@ function(add_c_tests library)
                Unmatched.BesidePendingReceivesAndInEveryWaitCall Unmatched.AfterAnEarlierFailure
                EachAllocation.OfABlockingCall EachAllocation.OfANonBlockingCall
                EachAllocation.OfAPersistentCall MixedWaitall.ReturnsForAFailureBehindAPendingRequest)
-    # After their error, ranks wait in MPI for one that has been resumed.
-    add_mpi_test(${test} succeeds "PASSED.* 1 test" FILTER ${test} ENVIRONMENT LANDFALL_GRACE=1h)
+    add_mpi_test(${test} succeeds "PASSED.* 1 test" FILTER ${test})
   endforeach()
   add_mpi_test(Paused.WithTheDefaultHandler fails "^landfall: MPI_Alltoall: .*rank 4"
                FILTER Paused.WithTheDefaultHandler)

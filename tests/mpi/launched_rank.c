@@ -31,11 +31,6 @@ static void gather_for_ever(MPI_Comm communicator) {
   puts("got the error");
 }
 
-static void poll_for_a_message(void) {
-  for (int found = 0; !found; usleep(100))
-    MPI_Iprobe(MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
-}
-
 /* It stays open, and so does the file layer's copy of the world. */
 static void write_file(int rank) {
   MPI_File file = MPI_FILE_NULL;
@@ -68,7 +63,6 @@ static void take(const char* step, int rank) {
   if (!strcmp(step, "gather")) gather_for_ever(communicator);
   if (!strcmp(step, "receive"))
     MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-  if (!strcmp(step, "poll")) poll_for_a_message();
   if (!strcmp(step, "note")) fputs("a result", fopen("notes", "w"));
   if (!strcmp(step, "await")) {
     while (access("go", F_OK) != 0) usleep(10000);

@@ -15,7 +15,6 @@ from machines import MachinesTest, main_in_a_sandbox
 
 RANK = os.environ["MPI_RANK"]
 PRELOAD = ("env", "LD_PRELOAD=" + os.environ["MPI_PRELOAD"])
-AS_UNDER_MPIRUN = ("env", "-u", "LANDFALL_GRACE")
 
 
 class MpiTest(MachinesTest):
@@ -122,7 +121,7 @@ class Cuts(MpiTest):
         self.await_text("sum 3", 3)
         self.assert_a_cut_ends_all_ranks_in_time()
         self.fails(jobs[0], "node")
-        self.fails(jobs[1], "node")
+        self.fails(jobs[1], "node", "had to end rank 2")
         self.assert_no_files_are_left()
 
     def test_a_cut_soon_ends_ranks_that_use_only_mpi(self):
@@ -141,8 +140,8 @@ class Cuts(MpiTest):
 class Handlers(MpiTest):
     """With this grace, only the preload itself ends a rank."""
 
-    def lose_a_rank(self, steps, wrapper=()):
-        job = self.launch("--nodes 2 --grace 1h", *wrapper, *PRELOAD, RANK, *steps.split())
+    def lose_a_rank(self, steps):
+        job = self.launch("--nodes 2 --grace 1h", *PRELOAD, RANK, *steps.split())
         job.await_text("sum 1", 2)
         os.kill(self.rank(1), signal.SIGKILL)
         return job
@@ -168,15 +167,12 @@ class Handlers(MpiTest):
                           RANK, "init", "write", "finalize")
         self.assertIn("carried 0 of 0", self.succeeds(job))
 
-    def test_a_rank_with_its_own_handler_does_not_wait_in_mpi_for_ever(self):
-        for wait in ("receive", "poll", "gather finalize"):
-            job = self.lose_a_rank(f"init handle note@0 describe {wait}", AS_UNDER_MPIRUN)
-            self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
-            self.assertIn("this rank waits in one of MPI's own calls", job.text)
-            self.assertEqual((self.folder / "notes").read_text(), "a result")
+    def test_the_default_handler_flushes_every_stream(self):
+        self.fails(self.lose_a_rank("init note@0 describe receive"), "rank 1 (node 1) was killed")
+        self.assertEqual((self.folder / "notes").read_text(), "a result")
 
     def test_a_program_with_its_own_handler_is_told_and_goes_on(self):
-        job = self.lose_a_rank("init handle describe await gather exit", AS_UNDER_MPIRUN)
+        job = self.lose_a_rank("init handle describe await gather exit")
         job.await_text("MPI_COMM_WORLD has failed: rank 1 on node 1 died")
         (self.folder / "go").touch()
         self.fails(job, "rank 1 (node 1) was killed by SIGKILL")

@@ -214,6 +214,17 @@ TEST(PointerFree, RefusesAPointerThatNoAggregateShows) {
   expect_refused<Hidden<double>, Either<long>>(0);
 }
 
+TEST(PointerFree, JudgesAnAnonymousUnion) {
+  struct Cell {
+    int kind;
+    union {
+      double depth;
+      int* place;
+    };
+  };
+  EXPECT_FALSE(PointerFree<Cell>);
+}
+
 TEST(PointerFree, AcceptsWhatTheCompilerShowsToBePlain) {
   EXPECT_TRUE(PointerFree<Hidden<Particle>>);
   EXPECT_TRUE(PointerFree<Derived<Greedy>>);

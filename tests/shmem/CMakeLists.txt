@@ -243,8 +243,9 @@ add_executable(shmem_finalize_at_exit finalize_at_exit.c)
 target_link_libraries(shmem_finalize_at_exit PRIVATE landfall_shmem MPI::MPI_C)
 set(finalizes ${run} --grace 1h -- env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader
               $<TARGET_FILE:shmem_finalize_at_exit>)
-shmem_test(mpi_finalize_after_a_death 137 "the next handler ran" ${finalizes})
-shmem_test(mpi_finalize_after_global_exit 0 "the next handler ran" ${finalizes} computes)
+shmem_test(mpi_finalize_after_a_death 137 "slow to finalize MPI" ${finalizes})
+shmem_test(mpi_finalize_after_global_exit 0 "MPI has ended" ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall
+           run -- env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self $<TARGET_FILE:shmem_finalize_at_exit>)
 # With that setting, Open MPI 4 kills as promptly as 5.
 shmem_test(misuse_under_mpirun 1 "output of a computing PE" env OMPI_MCA_odls_base_sigkill_timeout=0
            ${mpirun} $<TARGET_FILE:shmem_cases> misuse_beside_a_computing_pe)
@@ -290,6 +291,9 @@ shmem_test(valgrind 0 "64 x 64, 0 wrong" ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landf
   --silence 1min -- valgrind -q --leak-check=no --error-exitcode=1 $<TARGET_FILE:shmem_transpose>)
 shmem_test(first_values_under_valgrind 0 "^"
   valgrind -q --tool=none $<TARGET_FILE:shmem_cases> dropped_statics_get_their_first_values)
+shmem_test(padding_under_valgrind 0 "^" env LANDFALL_SILENCE=1min valgrind -q --leak-check=no
+  --error-exitcode=1 $<TARGET_FILE:shmem_cases> a_get_of_unset_bytes_spoils_no_put)
+set_tests_properties(shmem.padding_under_valgrind PROPERTIES LABELS no-sanitizer)
 shmem_test(core_holds_statics 0 "= 4242$" gdb -batch -ex "break shmem_finalize"
   -ex "run statics_for_a_core" -ex "gcore statics.core" -ex kill -ex "core statics.core"
   -ex "print initialized" -ex "shell rm statics.core" $<TARGET_FILE:shmem_cases>)

@@ -131,6 +131,17 @@ CASE(a_paused_pe_holds_up_no_other_target) {
   EXPECT(me != 1 || word == 200);
 }
 
+CASE(a_get_of_unset_bytes_spoils_no_put) {
+  char* unset = malloc(sizeof word);
+  void* (*volatile copy)(void*, const void*, size_t) = memcpy;
+  copy(parts[1], *(char* volatile*)&unset, sizeof word);
+  for (int i = 0; i < 200; i++) shmem_getmem(unset, parts[1], sizeof word, me);
+  free(unset);
+  shmem_p(&word, 7, me);
+  shmem_quiet();
+  EXPECT(word == 7);
+}
+
 CASE(a_fetch_undoes_no_store) {
   static long done;
   for (long count = 1; me == 0 && !shmem_test(&done, SHMEM_CMP_EQ, pes - 1); count++) {

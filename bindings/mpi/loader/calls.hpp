@@ -78,30 +78,10 @@ extern "C" LANDFALL_API void* landfall_mpi_replacement(const char* name, void* m
   X(MPI_Win_create_dynamic, 3) X(MPI_Win_create_c, 6) X(MPI_Win_allocate_c, 6)                     \
   X(MPI_Win_allocate_shared_c, 6)
 
-/// The other calls in which a rank can wait for a lost one.
-#define LANDFALL_MPI_OTHER_WAITS(X)                                                                \
-  X(MPI_Recv, 7) X(MPI_Probe, 4) X(MPI_Mprobe, 5) X(MPI_Mrecv, 5) X(MPI_Rsend, 6) X(MPI_Iprobe, 5) \
-  X(MPI_Improbe, 6) X(MPI_Buffer_detach, 2) X(MPI_Recv_c, 7) X(MPI_Mrecv_c, 5) X(MPI_Send_c, 6)    \
-  X(MPI_Ssend_c, 6) X(MPI_Rsend_c, 6) X(MPI_Sendrecv_c, 12) X(MPI_Sendrecv_replace_c, 9)           \
-  X(MPI_Buffer_detach_c, 2) X(MPI_Bcast_c, 5) X(MPI_Reduce_c, 7) X(MPI_Allreduce_c, 6)             \
-  X(MPI_Reduce_scatter_c, 6) X(MPI_Reduce_scatter_block_c, 6) X(MPI_Scan_c, 6) X(MPI_Exscan_c, 6)  \
-  X(MPI_Neighbor_allgather_c, 7) X(MPI_Neighbor_allgatherv_c, 8) X(MPI_Neighbor_alltoall_c, 7)     \
-  X(MPI_Neighbor_alltoallv_c, 9) X(MPI_Neighbor_alltoallw_c, 9) X(MPI_Intercomm_create, 6)         \
-  X(MPI_Win_fence, 2) X(MPI_Win_start, 3) X(MPI_Win_complete, 1) X(MPI_Win_wait, 1)                \
-  X(MPI_Win_test, 2) X(MPI_Win_lock, 4) X(MPI_Win_lock_all, 2) X(MPI_Win_unlock, 2)                \
-  X(MPI_Win_unlock_all, 1) X(MPI_Win_flush, 2) X(MPI_Win_flush_all, 1) X(MPI_Win_flush_local, 2)   \
-  X(MPI_Win_flush_local_all, 1) X(MPI_Fetch_and_op, 7) X(MPI_Compare_and_swap, 7)                  \
-  X(MPI_File_close, 1) X(MPI_File_sync, 1) X(MPI_File_set_size, 2) X(MPI_File_preallocate, 2)      \
-  X(MPI_File_set_view, 6) X(MPI_File_seek_shared, 3) X(MPI_File_read_all, 5)                       \
-  X(MPI_File_write_all, 5) X(MPI_File_read_at_all, 6) X(MPI_File_write_at_all, 6)                  \
-  X(MPI_File_read_ordered, 5) X(MPI_File_write_ordered, 5) X(MPI_File_read_all_c, 5)               \
-  X(MPI_File_write_all_c, 5) X(MPI_File_read_at_all_c, 6) X(MPI_File_write_at_all_c, 6)            \
-  X(MPI_File_read_ordered_c, 5) X(MPI_File_write_ordered_c, 5)
-
 #define LANDFALL_MPI_OBSERVED_CALLS(X)                                                             \
   LANDFALL_MPI_OTHER_COLLECTIVES(X) LANDFALL_MPI_OTHER_STARTED_COLLECTIVES(X)                      \
   LANDFALL_MPI_SENDS(X) LANDFALL_MPI_STARTED_SENDS(X) LANDFALL_MPI_OTHER_STARTS(X)                 \
-  LANDFALL_MPI_WINDOW_MAKERS(X) LANDFALL_MPI_OTHER_WAITS(X)
+  LANDFALL_MPI_WINDOW_MAKERS(X)
 
 #define LANDFALL_MPI_CALLS(X)                                                                      \
   LANDFALL_MPI_MANAGING_CALLS(X) LANDFALL_MPI_CARRIED_CALLS(X) LANDFALL_MPI_OBSERVED_CALLS(X)
