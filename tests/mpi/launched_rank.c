@@ -68,6 +68,7 @@ static void take(const char* step, int rank) {
     while (access("go", F_OK) != 0) usleep(10000);
   }
   if (!strcmp(step, "abort")) printf("MPI_Abort returned %d\n", MPI_Abort(MPI_COMM_WORLD, 7));
+  if (!strcmp(step, "abort256")) MPI_Abort(MPI_COMM_WORLD, 256);
   if (!strcmp(step, "die")) raise(SIGKILL);
   if (!strcmp(step, "stop")) raise(SIGSTOP);
   if (!strcmp(step, "exit")) exit(0);

@@ -19,7 +19,8 @@ void ServedJob::note_init(int rank) const { tell(kMpiInitRequest, rank); }
 void ServedJob::note_finalize(int rank) const { tell(kMpiFinalizeRequest, rank); }
 
 void ServedJob::note_abort(int rank, int code) const {
-  tell(kMpiAbortRequest, rank, {std::to_string(static_cast<std::uint8_t>(code))});
+  const int status = code != 0 && code % 256 == 0 ? 1 : static_cast<std::uint8_t>(code);
+  tell(kMpiAbortRequest, rank, {std::to_string(status)});
 }
 
 void ServedJob::fail(const std::string& cause) const {
