@@ -85,7 +85,8 @@ class Endings(MpiTest):
         self.assert_no_files_are_left()
 
     def test_mpi_abort_names_the_status_that_the_job_gets(self):
-        job = self.launch("--nodes 1", RANK, "init", "abort256", "receive")
+        # A lone rank of MPICH exits without a word to PMI.
+        job = self.launch("--nodes 2", RANK, "init", "describe", "abort256@1", "receive")
         self.fails(job, "called MPI_Abort with status 1", status=1)
 
     def test_a_rank_that_stays_stopped_outside_a_job_is_a_failure(self):

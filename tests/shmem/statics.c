@@ -132,9 +132,9 @@ CASE(a_paused_pe_holds_up_no_other_target) {
 }
 
 CASE(a_get_of_unset_bytes_spoils_no_put) {
-  char* unset = malloc(sizeof word);
+  long* unset = malloc(sizeof word);
   void* (*volatile copy)(void*, const void*, size_t) = memcpy;
-  copy(parts[1], *(char* volatile*)&unset, sizeof word);
+  copy(parts[1], *(long* volatile*)&unset, sizeof word);
   for (int i = 0; i < 200; i++) shmem_getmem(unset, parts[1], sizeof word, me);
   free(unset);
   shmem_p(&word, 7, me);
