@@ -113,11 +113,12 @@ std::optional<pid_t> WriterLine::find_writer() const {
 void WriterLine::connect() {
   const std::scoped_lock lock(mutex_);
   const char* const action = "reach this node's writer of checkpoints";
+  is_behind_ = static_cast<bool>(socket_);
   Fd fresh = connect_locally(LocalName(address_));
   checked(fresh.get(), action);
   const Time deadline = clock_now() + patience_;
-  errno = send_parcel(fresh, pack(disk::fields_of(disk::kHello, rank_, is_first_)), {memory_.get()},
-                      deadline);
+  errno = send_parcel(fresh, pack(disk::fields_of(disk::kHello, rank_, is_first_, is_behind_)),
+                      {memory_.get()}, deadline);
   // A writer that was killed just now is replaced like any other.
   if (errno != EPIPE && errno != ECONNRESET) checked(-errno, action);
   if (const Fd process = own_pidfd())
@@ -154,7 +155,8 @@ bool WriterLine::catch_up() {
       if (send_packet(socket_.get(), pack(message), file ? file->get() : -1) != 0) return false;
     }
   }
-  return true;
+  is_behind_ = is_behind_ && send_packet(socket_.get(), pack({disk::kCaughtUp})) != 0;
+  return !is_behind_;
 }
 
 void WriterLine::read() {

@@ -105,6 +105,7 @@ class WriterLine {
   std::uint64_t serial_ = 0;
   Answer answer_;  ///< To the question with that number.
   bool awaits_answer_ = false;
+  bool is_behind_ = false;  ///< It owes kCaughtUp.
   bool is_dismissed_ = false;
   std::uint64_t losses_ = 0;
   disk::Drain::Status status_;

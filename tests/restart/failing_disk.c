@@ -6,6 +6,7 @@
    lockless                   Locks do nothing.
    unremovable, unrenamable   Removals wait, or renames fail.
    slow_rename                Renames make the folder "renaming", and wait.
+   slow_start                 A new writer waits, unless it can remove "one_start".
    unlistable                 Listings wait.
    unopenable                 No file can be opened for reading.
    stale, stuck               The first checkpoint cannot be removed, or not renamed.
@@ -59,6 +60,7 @@ static bool fails(const char* fault, int error) {
 }
 
 __attribute__((constructor)) static void start(void) {
+  while (is("slow_start") && unlink("one_start") != 0) usleep(10000);
   if (is("unstartable")) _exit(1);
 }
 

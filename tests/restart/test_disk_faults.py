@@ -38,6 +38,37 @@ class Backups(FailingDiskTest):
     def test_those_of_every_node(self):
         self.lose_writers("--nodes 3", f"{self.STEPS} raise=9", 3)
 
+    def hold_new_writers(self):
+        job = self.saver("--ranks-per-node 2", f"{self.STEPS} on_disk")
+        job.await_text("the disk has it", 2)
+        self.touch("stalled", "go")
+        job.await_text("saved 3", 2)
+        kill_writers(self)
+        self.mend("stalled")
+        self.touch("slow_start", "end")
+        wait_for(lambda: len(self.processes("landfall-writer")) == 2, "each rank's new writer")
+        return job
+
+    def assert_ends_with_the_last(self, job):
+        self.mend("slow_start")
+        job.finish()
+        self.assertEqual(self.listing()[0], (3, "whole"), job.text)
+        self.assertNotIn("killing a writer", job.text)
+
+    def test_one_rank_after_it_has_called_the_new_writer(self):
+        job = self.hold_new_writers()
+        self.signal_all(self.processes("saving_rank", rank=1), signal.SIGKILL)
+        self.assert_ends_with_the_last(job)
+
+    def test_a_new_writer_that_comes_after_another_and_the_backup_exits(self):
+        job = self.hold_new_writers()
+        (backup,) = self.processes("landfall-backup")
+        self.signal_all(self.processes("saving_rank"), signal.SIGKILL)
+        wait_for(lambda: not status_of(backup, "Name"), "the backup's end")
+        self.touch("one_start")
+        wait_for(lambda: len(self.processes("landfall-writer")) == 1, "the first one's end")
+        self.assert_ends_with_the_last(job)
+
     def test_a_killed_backup_is_replaced_in_silence(self):
         job = self.saver("--ranks-per-node 2", "save=1 await_file=go save_until=end")
         job.await_text("saved 1", 2)

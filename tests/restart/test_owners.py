@@ -112,6 +112,12 @@ class Inputs(InputTest):
         self.assert_mismatch(self.start_reader(f"echo 2 | {READER} after"), "the same standard")
         self.assertNotIn("release", self.succeeds(self.start_reader(f"echo 1 | {READER} after")))
 
+    def test_also_after_a_shift_that_did_record_it(self):
+        line = f"echo 1 | {READER} after"
+        self.succeeds(self.start_reader(line))
+        self.store_without_input(line)
+        self.assertIn("restored 1", self.succeeds(self.start_reader(line)))
+
     def test_one_that_now_needs_a_name_is_given_the_line_that_resumes_it(self):
         self.dir = self.dir.with_name("my runs")
         self.store_without_input(f": | {READER} before")

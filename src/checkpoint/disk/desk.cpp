@@ -89,8 +89,11 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
   if (kind == kHello) {
     line.rank = number_at(message, 1);
     line.wants_status = message.at(2) == "1";
+    line.is_up_to_date = message.at(3) == "0";
     line.memory = std::make_shared<const Fd>(std::move(attached));
     send_packet(line.socket.get(), pack({kPulse}), listener_.get());
+  } else if (kind == kCaughtUp) {
+    line.is_up_to_date = true;
   } else if (kind == kUnshared) {
     orders_.is_unshared = true;
   } else if (kind == kProcess) {
@@ -182,7 +185,14 @@ Desk::Ending Desk::ending() {
 
 bool Desk::has_all_ranks() {
   const std::scoped_lock lock(mutex_);
-  return std::ssize(lines_) >= local_ranks_;
+  return std::ranges::count_if(lines_, &Line::is_up_to_date) >= local_ranks_;
+}
+
+bool Desk::awaits_ranks() {
+  if (has_all_ranks()) return false;
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::none_of(
+      lines_, [](const Line& line) { return line.has_ended && !line.is_up_to_date; });
 }
 
 void Desk::dismiss() {
@@ -197,11 +207,12 @@ void Desk::dismiss() {
 }
 
 void Desk::exit(int status) {
+  const bool has_had_all = has_all_ranks();
   if (status == 0) stop_listening(listener_);
   const std::scoped_lock lock(mutex_);
   for (const Line& line : lines_) send_packet(line.socket.get(), pack({kFarewell}));
   // Otherwise the backup has pieces that this writer has lacked.
-  if (std::ssize(lines_) >= local_ranks_) ::shutdown(listener_.get(), SHUT_RDWR);
+  if (has_had_all) ::shutdown(listener_.get(), SHUT_RDWR);
   ::_exit(status);
 }
 

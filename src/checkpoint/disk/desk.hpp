@@ -24,6 +24,7 @@ class Desk final : public Drain::Host {
     int open_questions = 0;
     bool wants_status = false;
     Drain::Status shown{};
+    bool is_up_to_date = false;
     bool has_ended = false;
   };
 
@@ -49,7 +50,10 @@ class Desk final : public Drain::Host {
   std::optional<Request> await(std::optional<Duration> timeout);
   void answer(const Request& request, const char* kind, const Fields& values);
   Ending ending();
+  /// Whether each has called, and sent all that an earlier writer had.
   bool has_all_ranks();
+  /// Whether that may yet come true.
+  bool awaits_ranks();
   /// Lets the ranks go that have ended and wait for the disk.
   void dismiss();
   /// Lets all ranks go.

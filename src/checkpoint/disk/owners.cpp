@@ -77,8 +77,9 @@ std::optional<Identity> find_owner(const Folder& folder) {
   for (const Key& key : folder.checkpoints()) {
     const std::optional<Record> record = unless_damaged([&] { return folder.record_of(key); });
     if (!record) continue;
-    const Identity owner = owner_of(key, *record, claims);
+    Identity owner = owner_of(key, *record, claims);
     if (!newest) newest = owner;
+    if (!newest->input_hash) owner.input_hash.reset();  // An earlier release ran the last shift.
     if (describe_difference(owner, *newest).empty() && is_of_own_past(key, claims)) continue;
     throw MixedFolder(fmt::format(
         "{} holds the files of two runs, as after a copy into a used folder. Copy into an empty "

@@ -170,8 +170,9 @@ class Writer {
   /// Each rank calls a new writer only once it misses the old one.
   void await_ranks() {
     if (!std::exchange(is_replacement_, false)) return;
-    for (Duration waited{}; !desk_.has_all_ranks(); waited += kTick, storage_.sleep(kTick)) {
-      if (waited < time_to_notice()) continue;
+    for (Duration waited{}; desk_.awaits_ranks(); waited += kTick, storage_.sleep(kTick)) {
+      // The backup needs the other half.
+      if (waited < std::min(time_to_notice(), patience_of(settings_) / 2)) continue;
       return log_line(
           "a rank of node {} has not reached the new writer; the last checkpoint may not be on "
           "disk",
@@ -342,8 +343,10 @@ int run_writer(int argc, char** argv) {
     if (errno != EAGAIN) checked(-1, "lock its socket");
     ::_exit(0);  // Another rank has started one too.
   }
-  // Without a line it would never learn of the job's end.
-  if (child == 0 && !wait_any_readable({kWriterListenerFd}, clock_now())) ::_exit(0);
+  // Without a line it would never learn of the job's end. A socket that is shut down has none,
+  // though it reads as ready.
+  pollfd calls{kWriterListenerFd, POLLIN | POLLRDHUP, 0};
+  if (child == 0 && (::poll(&calls, 1, 0) != 1 || calls.revents != POLLIN)) ::_exit(0);
   // The rank waits for the parent, and must then find the lock taken.
   ::close(started[1]);
   if (char none = 0; child != 0) ::_exit(static_cast<int>(::read(started[0], &none, 1)));

@@ -44,8 +44,11 @@ inline Duration patience_of(const Settings& settings) {
 
 // From a rank. Each comment gives the fields that follow the kind.
 
-/// The rank, and whether it wants each kStatus. Its memory file is attached.
+/// The rank, whether it wants each kStatus, and whether it has had an earlier line. Its memory file
+/// is attached.
 inline constexpr const char* kHello = "hello";
+/// None. It has repeated all that it had sent on its earlier line.
+inline constexpr const char* kCaughtUp = "caught up";
 /// None. Its pidfd is attached, since a forked child may keep the socket open.
 inline constexpr const char* kProcess = "process";
 /// Node, rank, offset, bytes and checksum of each. They lie in the attached file, or else in the

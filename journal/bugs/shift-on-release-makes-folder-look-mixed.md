@@ -1,0 +1,11 @@
+# One shift on 0.5.0 made a job's folder look like two runs
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A job with input went back to that release for a checkpoint. This one then refused its folder.
+
+**Cause.** The older record had a checksum of the input, and the newest had none.
+
+**Fix.** Checksums are compared only if both have one.
+
+**Test.** `restart.owners.Inputs`.
