@@ -9,25 +9,18 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
-| [pe-hangs-in-mpi-finalize-at-exit](pe-hangs-in-mpi-finalize-at-exit.md) | A PE that calls MPI_Finalize at exit stays for its whole grace |
-| [folder-set-in-main-is-refused-without-launcher](folder-set-in-main-is-refused-without-launcher.md) | Without a launcher, an unnamed program that sets its folder itself cannot checkpoint beside a pipe |
-| [death-in-exit-handler-counts-as-finished](death-in-exit-handler-counts-as-finished.md) | A run counts as finished if a rank is killed in an exit handler |
-| [one-death-between-jobs-strands-the-second](one-death-between-jobs-strands-the-second.md) | One rank's death between two named jobs keeps the second from their folder |
-| [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
-| [allocate-holds-back-error](allocate-holds-back-error.md) | A large `allocate` held back the error of a fault |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
-| [checkpoint-overlooks-failed-pipe](checkpoint-overlooks-failed-pipe.md) | A checkpoint was confirmed over a failed write to a pipe |
-| [checkpoint-passes-bad-cout](checkpoint-passes-bad-cout.md) | A checkpoint is confirmed over output that an unsynchronized `std::cout` has lost |
+| [cached-listing-stays-in-colleagues-folder](cached-listing-stays-in-colleagues-folder.md) | On sshfs, listings of a colleague's folder still come from the cache |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
 | [coordinators-hold-both-copies](coordinators-hold-both-copies.md) | Two coordinators could hold both copies of a piece |
 | [create-from-group-fails-under-landfall-run](create-from-group-fails-under-landfall-run.md) | Open MPI 5's `MPI_Comm_create_from_group` fails under `landfall run` |
+| [cut-off-leaver-writes-beside-successor](cut-off-leaver-writes-beside-successor.md) | A cut-off program that has left its job can write beside its successor |
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
-| [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can take 7 s |
-| [death-after-leaving-counts-as-finished](death-after-leaving-counts-as-finished.md) | A rank that was killed after leaving left its run "finished" |
-| [each-failed-request-delays-the-error](each-failed-request-delays-the-error.md) | With over about 50,000 requests, `MPI_Waitall` reports a fault late |
+| [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can be late |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
-| [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that begin during the join may give a late error |
+| [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
+| [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
 | [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s |
 | [fortran-compiler-passes-wrong-elements](fortran-compiler-passes-wrong-elements.md) | gfortran gives a procedure other elements than the argument names |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
@@ -35,61 +28,61 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-parameterized-array-through-bind-c](fortran-parameterized-array-through-bind-c.md) | A parameterized type's array gives other elements through a `bind(c)` procedure |
 | [fortran-parameterized-component-refused-by-leftover](fortran-parameterized-component-refused-by-leftover.md) | A parameterized type's array may be refused, by what its memory held before |
 | [fortran-section-of-strings-moves-other-elements](fortran-section-of-strings-moves-other-elements.md) | A section of strings of deferred length moves other elements |
+| [global-exit-0-fails-beside-carried-call](global-exit-0-fails-beside-carried-call.md) | `shmem_global_exit(0)` gives status 1 if other PEs wait in a carried MPI call |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [half-greeting-on-fabric-port-ends-job](half-greeting-on-fabric-port-ends-job.md) | Half a greeting on a fabric's port ends the job |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
-| [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see is saved and sent as an address |
+| [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see was saved and sent as an address |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
-| [job-listens-on-all-addresses](job-listens-on-all-addresses.md) | A job on several cards listens on all of a machine's addresses |
-| [job-without-claim-cannot-show-its-turn](job-without-claim-cannot-show-its-turn.md) | A job without a claim could not show whether it was the later one |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
 | [join-fails-after-mpi-finalize](join-fails-after-mpi-finalize.md) | Under mpirun or srun, joining after MPI_Finalize failed now and then |
 | [judges-fault-lawful-schedules](judges-fault-lawful-schedules.md) | The simulator's judges fault some schedules that keep the promises |
-| [killed-writer-and-ranks-lose-checkpoint](killed-writer-and-ranks-lose-checkpoint.md) | A job of one node loses a checkpoint if its writer and then its ranks are killed |
+| [kill-without-inodes-counts-as-finished](kill-without-inodes-counts-as-finished.md) | On a disk without inodes, a rank that is killed after leaving leaves its run "finished" |
+| [killed-output-server-counts-as-finished](killed-output-server-counts-as-finished.md) | A run stays "finished" if its output server is killed as it writes the results |
 | [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
-| [last-node-blames-itself](last-node-blames-itself.md) | A node that has lost all the others in turn may blame itself |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
-| [leaver-ends-job-behind-slow-port](leaver-ends-job-behind-slow-port.md) | A member that leaves rightly ends the job, if its votes wait long for a slow port |
 | [long-mmap-holds-back-error](long-mmap-holds-back-error.md) | A long `mmap` holds back the error of a PE whose static variables a lane is writing |
+| [lossy-link-between-two-cuts-ends-job](lossy-link-between-two-cuts-ends-job.md) | Two short cuts of a lossy link counted as one |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | On a lossy path the error is late if dozens of small reductions are open |
-| [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needs ends the job, after a mismatch on a dropped plan |
-| [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits can hang beyond 255 communicators |
+| [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needed ended the job, after a mismatch on a dropped plan |
 | [missing-page-holds-step](missing-page-holds-step.md) | A page that never comes holds its step without an error |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [move-harms-sound-job](move-harms-sound-job.md) | A move from a slow machine could end a job that would have finished |
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
+| [mpich-4-hangs-in-finalize](mpich-4-hangs-in-finalize.md) | MPICH 4 over UCX's TCP can hang in `MPI_Finalize` |
 | [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
 | [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
-| [new-launchers-begin-afresh](new-launchers-begin-afresh.md) | Launchers that are all killed and started again begin afresh in silence |
+| [new-launchers-begin-afresh](new-launchers-begin-afresh.md) | Launchers that were all started again began afresh in silence |
+| [only-launchers-watch-plain-mpi](only-launchers-watch-plain-mpi.md) | Only the launchers watch an MPI program without the preload |
 | [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
+| [output-lost-before-join-is-not-seen](output-lost-before-join-is-not-seen.md) | A checkpoint does not see output that a runtime dropped before the join |
 | [own-handler-hangs-in-mpi-call](own-handler-hangs-in-mpi-call.md) | Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut |
 | [pair-does-not-outlive-reboot](pair-does-not-outlive-reboot.md) | A job of two nodes did not outlive the reboot of one |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
-| [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waits 30 s for a rank that has exited |
-| [reallocate-holds-back-error](reallocate-holds-back-error.md) | A large `reallocate_bytes` holds back an error |
-| [replaced-rank-overwrites-new-output](replaced-rank-overwrites-new-output.md) | A rank that was cut off wrote over its successor's output |
-| [restart-glues-two-lines-of-output](restart-glues-two-lines-of-output.md) | A restart glued two lines of output together |
+| [pe-hangs-in-mpi-finalize-at-exit](pe-hangs-in-mpi-finalize-at-exit.md) | A PE that called MPI_Finalize at exit stayed for its whole grace |
+| [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
+| [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that races with its target's `mprotect` can kill that PE |
+| [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
+| [rounds-end-job-under-address-limit](rounds-end-job-under-address-limit.md) | Under `ulimit -v`, a preloaded call in rounds can end the job instead of failing alone |
 | [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
-| [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lose their output |
+| [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lost their output |
+| [shmem-thread-loses-buffered-output](shmem-thread-loses-buffered-output.md) | A PE with another thread lost its Fortran and `ofstream` output |
 | [short-cuts-end-fabric-job](short-cuts-end-fabric-job.md) | Short cuts, or one broken connection, end a job on the fabric |
-| [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that runs in slices of 0.1 s on a lossy network may be ended |
-| [spare-keeps-job-from-disk](spare-keeps-job-from-disk.md) | A spare that outlived all members kept the job from its disk |
+| [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
-| [static-atomic-is-lost](static-atomic-is-lost.md) | A PE's own C atomic on a static variable can be lost beside a peer's |
-| [static-word-may-be-stored-twice](static-word-may-be-stored-twice.md) | A put to a static variable may store a word in parts, or twice |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
+| [stopped-mpi-rank-shows-after-a-minute](stopped-mpi-rank-shows-after-a-minute.md) | Without the preload, a stopped MPI rank showed only after a minute |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
-| [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
-| [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
+| [unflushable-fortran-ends-sound-program](unflushable-fortran-ends-sound-program.md) | A checkpoint ends a sound Fortran program whose units it cannot flush |
 | [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
-| [upgrade-disowns-checkpoint-of-piped-input](upgrade-disowns-checkpoint-of-piped-input.md) | After an upgrade, a job with piped input was told that its checkpoint is another's |
+| [until-done-reruns-for-a-running-neighbour](until-done-reruns-for-a-running-neighbour.md) | `until_done.sbatch` queued a finished run again for a neighbour |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
 | [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
@@ -99,9 +92,89 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [allocate-holds-back-error](allocate-holds-back-error.md) | A large `allocate` held back the error of a fault |
+| [cached-listing-gives-other-jobs-state](cached-listing-gives-other-jobs-state.md) | On sshfs, a job restored another job's state |
+| [cached-listing-hides-newest-checkpoint](cached-listing-hides-newest-checkpoint.md) | On sshfs, a restore passed over the newest checkpoint |
+| [cached-listing-lets-woken-job-report-on-disk](cached-listing-lets-woken-job-report-on-disk.md) | On sshfs, a superseded job reported a checkpoint as on disk |
+| [cached-listing-refuses-next-run](cached-listing-refuses-next-run.md) | On sshfs, the third of three short runs failed |
+| [cached-listing-takes-restart-off-disk](cached-listing-takes-restart-off-disk.md) | On sshfs, a restart took the only job off the disk |
+| [checkpoint-overlooks-failed-pipe](checkpoint-overlooks-failed-pipe.md) | A checkpoint was confirmed over a failed write to a pipe |
+| [checkpoint-passes-bad-cout](checkpoint-passes-bad-cout.md) | A checkpoint was confirmed over output that an unsynchronized `std::cout` had lost |
+| [checkpoint-passes-what-libgfortran-dropped](checkpoint-passes-what-libgfortran-dropped.md) | A checkpoint was confirmed over output that libgfortran had dropped |
+| [checkpoints-call-programs-on-exit](checkpoints-call-programs-on-exit.md) | A job with a folder called the program's own `on_exit` |
+| [closed-progress-pipe-ends-healthy-job](closed-progress-pipe-ends-healthy-job.md) | A viewer of progress that quit ended a healthy job |
+| [dead-fabric-port-replaces-healthy-machine](dead-fabric-port-replaces-healthy-machine.md) | A dead card ended a job on the fabric, and a spare then replaced a healthy machine |
+| [death-after-leaving-counts-as-finished](death-after-leaving-counts-as-finished.md) | A rank that was killed after leaving left its run "finished" |
+| [death-in-exit-handler-counts-as-finished](death-in-exit-handler-counts-as-finished.md) | A run counted as finished if a rank was killed in an exit handler |
+| [disk-is-taken-while-holders-live](disk-is-taken-while-holders-live.md) | A job went back to its disk while the holders of its checkpoint lived |
+| [dotted-node-name-hides-switch](dotted-node-name-hides-switch.md) | A dot in Slurm's node names put both copies on one switch |
+| [each-failed-request-delays-the-error](each-failed-request-delays-the-error.md) | With over about 50,000 requests, `MPI_Waitall` reported a fault late |
+| [failed-run-of-two-jobs-counts-as-finished](failed-run-of-two-jobs-counts-as-finished.md) | A program of two jobs failed, and one of them stayed "finished" |
+| [failed-run-stays-finished-without-inodes](failed-run-stays-finished-without-inodes.md) | Without a free inode, a failed run stayed "finished" |
+| [faults-in-turn-during-join-give-late-error](faults-in-turn-during-join-give-late-error.md) | Faults in turn that began during the join gave a late error |
+| [finished-misjudges-program-without-job](finished-misjudges-program-without-job.md) | `landfall finished` misjudged a program that joins no job |
+| [folder-set-by-script-is-no-fallback](folder-set-by-script-is-no-fallback.md) | Launchers did not go back to a folder that the job's script had set |
+| [folder-set-in-main-is-refused-without-launcher](folder-set-in-main-is-refused-without-launcher.md) | Without a launcher, an unnamed program that set its folder itself could not checkpoint beside a pipe |
+| [full-memory-stream-ends-attempt](full-memory-stream-ends-attempt.md) | A full `fmemopen` stream ended the attempt |
+| [healthy-machine-kills-only-results](healthy-machine-kills-only-results.md) | A sound machine killed the filter that held the only copy of the results |
+| [job-listens-on-all-addresses](job-listens-on-all-addresses.md) | A job on several cards listened on all of a machine's addresses |
+| [job-without-claim-cannot-show-its-turn](job-without-claim-cannot-show-its-turn.md) | A job without a claim could not show whether it was the later one |
+| [killed-writer-and-ranks-lose-checkpoint](killed-writer-and-ranks-lose-checkpoint.md) | A job of one node lost a checkpoint if its writer and then a rank were killed |
+| [last-node-blames-itself](last-node-blames-itself.md) | A node that had lost all the others in turn blamed itself |
+| [late-second-writer-spins-for-ever](late-second-writer-spins-for-ever.md) | A writer that started too late never exited |
+| [leaver-ends-job-behind-slow-port](leaver-ends-job-behind-slow-port.md) | A member that left rightly ended the job, if its votes waited long for a slow port |
+| [libgfortran-is-unloaded-during-flush](libgfortran-is-unloaded-during-flush.md) | A slow `dlclose` closed libgfortran's units during their flush |
+| [lost-node-0-keeps-last-checkpoint-off-disk](lost-node-0-keeps-last-checkpoint-off-disk.md) | A lost node 0 kept the last checkpoint off a tight disk |
+| [mended-fortran-write-ends-job](mended-fortran-write-ends-job.md) | A Fortran write that failed, and was later repeated, ended the attempt |
+| [min-block-hangs-on-many-communicators](min-block-hangs-on-many-communicators.md) | A call that LANDFALL_MPI_MIN_BLOCK splits could hang beyond 255 communicators |
+| [mpi-abort-256-is-named-0](mpi-abort-256-is-named-0.md) | `MPI_Abort(256)` was reported as status 0 |
+| [mpi-abort-after-leave-counts-as-finished](mpi-abort-after-leave-counts-as-finished.md) | A run counted as finished after `MPI_Abort` |
+| [new-host-name-loses-vote](new-host-name-loses-vote.md) | A new host name took a launcher's vote |
+| [new-writer-without-pieces-dismisses-backup](new-writer-without-pieces-dismisses-backup.md) | A new writer that lacked a rank's pieces sent the backup away |
+| [no-inotify-refuses-job-without-input](no-inotify-refuses-job-without-input.md) | Without a free inotify instance, a job that read no input was refused its folder |
+| [one-death-between-jobs-strands-the-second](one-death-between-jobs-strands-the-second.md) | One rank's death between two named jobs kept the second from their folder |
+| [orphan-outlives-launcher-and-keeper](orphan-outlives-launcher-and-keeper.md) | A script's program outlived both processes of its launcher |
+| [other-user-takes-writers-name](other-user-takes-writers-name.md) | Another user could end a job by taking its writers' names |
+| [other-users-calls-starve-writer](other-users-calls-starve-writer.md) | Another user's calls kept checkpoints off the disk |
+| [other-users-datagram-stops-engine](other-users-datagram-stops-engine.md) | Another user's datagrams ended a job |
+| [other-users-lock-blocks-resume](other-users-lock-blocks-resume.md) | A user who could only read the folder kept a run from resuming |
+| [passing-error-at-claim-ends-restartable-job](passing-error-at-claim-ends-restartable-job.md) | A passing error of the disk ended a job with restarts left |
+| [pause-leaves-wrapper-stopped](pause-leaves-wrapper-stopped.md) | The launcher's own pause left a wrapper stopped |
+| [preload-and-join-collide-on-fixed-ports](preload-and-join-collide-on-fixed-ports.md) | With `--port`, a preloaded program could not join a job of its own |
+| [probes-leave-folders-on-sshfs](probes-leave-folders-on-sshfs.md) | On sshfs, the folders of old checkpoints piled up |
+| [reallocate-holds-back-error](reallocate-holds-back-error.md) | A large `reallocate_bytes` held back an error |
+| [refused-start-keeps-folder-unfinished](refused-start-keeps-folder-unfinished.md) | A job that was told to take a name left its folder unfinished for good |
+| [replaced-rank-overwrites-new-output](replaced-rank-overwrites-new-output.md) | A rank that was cut off wrote over its successor's output |
+| [restart-forgets-marks-to-confirm](restart-forgets-marks-to-confirm.md) | A successful run left a member from before its restart unfinished |
+| [restart-glues-two-lines-of-output](restart-glues-two-lines-of-output.md) | A restart glued two lines of output together |
+| [shift-on-release-makes-folder-look-mixed](shift-on-release-makes-folder-look-mixed.md) | One shift on 0.5.0 made a job's folder look like two runs |
+| [shmem-signal-wait-taken-for-deadlock](shmem-signal-wait-taken-for-deadlock.md) | `shmem_signal_wait_until` on a word that a signal handler sets was taken for a deadlock |
+| [shmem-under-preload-loses-output-and-status](shmem-under-preload-loses-output-and-status.md) | Under the preload, an OpenSHMEM program lost its output and its status |
+| [short-slices-end-lossy-job](short-slices-end-lossy-job.md) | A job that ran in slices of 0.1 s on a lossy network was ended |
+| [shutdown-after-a-member-ends-ensemble](shutdown-after-a-member-ends-ensemble.md) | A shutdown ended an ensemble whose member was writing its results |
+| [shutdown-after-leave-hands-on-nothing](shutdown-after-leave-hands-on-nothing.md) | A launcher that was shut down after its ranks had left a job handed on nothing |
+| [shutdown-that-reaches-rank-first-ends-ensemble](shutdown-that-reaches-rank-first-ends-ensemble.md) | A shutdown ended an ensemble if it reached a rank before its launcher |
+| [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
+| [sigterm-does-not-wait-for-stalled-write](sigterm-does-not-wait-for-stalled-write.md) | Under `mpirun`, SIGTERM does not wait for a write that has stalled |
+| [sigterm-in-last-write-unfinishes-run](sigterm-in-last-write-unfinishes-run.md) | SIGTERM during the last write left a successful run "stopped" |
+| [spare-and-one-successor-ignore-the-disk](spare-and-one-successor-ignore-the-disk.md) | A spare could not stand in for a member once all members were lost |
+| [spare-keeps-job-from-disk](spare-keeps-job-from-disk.md) | A spare that outlived all members kept the job from its disk |
+| [static-atomic-is-lost](static-atomic-is-lost.md) | A PE's own C atomic on a static variable could be lost beside a peer's |
+| [static-word-may-be-stored-twice](static-word-may-be-stored-twice.md) | A put to a static variable could store a word in parts, or twice |
+| [titles-are-taken-for-hosts](titles-are-taken-for-hosts.md) | A host file's row of titles was taken for hosts |
+| [trace-joins-job-of-another-rendezvous](trace-joins-job-of-another-rendezvous.md) | A trace's old addresses led to another job |
+| [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
+| [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
+| [unnamed-job-restarts-from-step-0](unnamed-job-restarts-from-step-0.md) | An unnamed job whose checkpoints were lost restarted from step 0 without an error |
+| [unpacked-backup-of-named-job-is-not-refused](unpacked-backup-of-named-job-is-not-refused.md) | A named job's unpacked backup resumed from another run's state |
+| [until-done-fails-below-a-claim-folder](until-done-fails-below-a-claim-folder.md) | `until_done.sbatch` failed a finished run below a folder named `claim-...` |
+| [until-done-reruns-for-another-jobs-claim](until-done-reruns-for-another-jobs-claim.md) | `until_done.sbatch` ran a finished job again and again |
+| [upgrade-disowns-checkpoint-of-piped-input](upgrade-disowns-checkpoint-of-piped-input.md) | After an upgrade, a job with piped input was told that its checkpoint is another's |
+| [valgrind-blames-static-access](valgrind-blames-static-access.md) | Valgrind blamed sound accesses to static variables |
+| [wait-for-core-taken-for-distance](wait-for-core-taken-for-distance.md) | Engines that waited for their cores took each other for distant, and gave a late error |
 | [lost-finished-job-crashes-waiting-launcher](lost-finished-job-crashes-waiting-launcher.md) | A launcher that waited for others died once a script's first job had finished |
-| [idle-caller-crashes-renewed-engine](idle-caller-crashes-renewed-engine.md) | A silent caller can crash an engine that renews its links |
-| [two-cards-with-one-address-lose-failover](two-cards-with-one-address-lose-failover.md) | Two cards with one address do not take over for each other |
+| [idle-caller-crashes-renewed-engine](idle-caller-crashes-renewed-engine.md) | A silent caller of a spare endpoint crashed the engine |
+| [two-cards-with-one-address-lose-failover](two-cards-with-one-address-lose-failover.md) | A job ended with one of two cards that shared an address |
 | [abort-without-memory-terminates](abort-without-memory-terminates.md) | `Job::abort` on a rank without memory ended the process with SIGABRT |
 | [advised-interrupt-ends-other-launchers](advised-interrupt-ends-other-launchers.md) | The interrupt that the launchers advised ended other launchers |
 | [allreduce-bits-differ-between-nodes](allreduce-bits-differ-between-nodes.md) | Members got different bits from one sum |
@@ -138,13 +211,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [checkpoint-misses-renumbered-fortran-stdout](checkpoint-misses-renumbered-fortran-stdout.md) | A checkpoint did not flush Fortran's standard output under another number |
 | [checkpoint-misses-unit-beside-changing-units](checkpoint-misses-unit-beside-changing-units.md) | A checkpoint could miss a Fortran unit while another thread opened and closed others |
 | [checkpoint-misses-unit-of-file-opened-twice](checkpoint-misses-unit-of-file-opened-twice.md) | A checkpoint missed a NEWUNIT whose file was open on another unit too |
-| [checkpoint-of-late-fortran-hangs-on-loader-lock](checkpoint-of-late-fortran-hangs-on-loader-lock.md) | A checkpoint needed the loader's lock for a libgfortran that was loaded late |
+| [checkpoint-of-late-fortran-hangs-on-loader-lock](checkpoint-of-late-fortran-hangs-on-loader-lock.md) | A checkpoint still needs the loader's lock for a libgfortran that was loaded late |
 | [checkpoint-of-spans-saves-addresses](checkpoint-of-spans-saves-addresses.md) | A checkpoint of spans or pointers saved their addresses |
 | [checkpoint-of-strings-through-class-star-saves-one-byte-each](checkpoint-of-strings-through-class-star-saves-one-byte-each.md) | A checkpoint saved one byte of each string that came through a class(*) array |
 | [checkpoint-passes-for-another-call](checkpoint-passes-for-another-call.md) | A checkpoint on some ranks passed for another call on the others |
 | [checkpoint-shifts-fortran-input](checkpoint-shifts-fortran-input.md) | A checkpoint moved or dropped Fortran's input |
 | [checkpoint-trusts-other-libgfortran](checkpoint-trusts-other-libgfortran.md) | A libgfortran with other records would have lost output in silence |
-| [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waited for an asynchronous Fortran READ of a pipe |
+| [checkpoint-waits-for-asynchronous-read-of-pipe](checkpoint-waits-for-asynchronous-read-of-pipe.md) | A checkpoint waits for an asynchronous Fortran READ of a pipe |
 | [checkpoint-within-fortran-print-hangs](checkpoint-within-fortran-print-hangs.md) | A checkpoint in the list of a Fortran PRINT hung |
 | [checkpoint-within-unformatted-write-tears-record](checkpoint-within-unformatted-write-tears-record.md) | A checkpoint in the list of an unformatted WRITE left a torn record |
 | [chessboard-plans-delay-error](chessboard-plans-delay-error.md) | Comparing two interleaved plans held up the error of a crash |
@@ -495,13 +568,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [second-job-erases-timeline](second-job-erases-timeline.md) | A second job erased the first one's timeline |
 | [second-job-takes-folder-during-a-restart](second-job-takes-folder-during-a-restart.md) | A second job took the folder during a restart |
 | [second-mapping-gives-stale-blocks](second-mapping-gives-stale-blocks.md) | A collective on a second mapping of the heap sent old data |
-| [second-mapping-of-send](second-mapping-of-send.md) | A `receive` that was another mapping of `send` gave wrong blocks |
+| [second-mapping-of-send](second-mapping-of-send.md) | Send and receive as two mappings of one file |
 | [session-request-fakes-success](session-request-fakes-success.md) | A request on a session's communicator did nothing after MPI_Finalize |
 | [shared-file-drops-fortran-pipe-input](shared-file-drops-fortran-pipe-input.md) | A checkpoint dropped Fortran's piped input if a written file was open twice |
 | [shmem-abort-is-silent-under-mpiexec](shmem-abort-is-silent-under-mpiexec.md) | Under `mpiexec`, an abort by the library printed no cause |
 | [shmem-child-loses-guard-pages](shmem-child-loses-guard-pages.md) | A forked child's static arrays had no guard pages |
 | [shmem-child-misses-stores-of-fork-handler](shmem-child-misses-stores-of-fork-handler.md) | A forked child lacked what an older fork handler stored to the statics |
-| [shmem-child-on-static-stack-dies-beside-slow-call](shmem-child-on-static-stack-dies-beside-slow-call.md) | A child that was forked on a static stack died if another thread was in a slow call |
+| [shmem-child-on-static-stack-dies-beside-slow-call](shmem-child-on-static-stack-dies-beside-slow-call.md) | A child that is forked on a static stack dies if another thread is in a slow call |
 | [shmem-child-with-static-signal-stack-dies](shmem-child-with-static-signal-stack-dies.md) | After a `dlopen`, a forked child died if the signal stack was a static array |
 | [shmem-deadlock-never-ends](shmem-deadlock-never-ends.md) | An OpenSHMEM deadlock was never found |
 | [shmem-exit-beside-openmp-pool-loses-output](shmem-exit-beside-openmp-pool-loses-output.md) | `shmem_global_exit` beside idle threads skipped the exit handlers |
@@ -640,7 +713,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [timeline-thread-keeps-failed-rank-alive](timeline-thread-keeps-failed-rank-alive.md) | With `--timeline`, a survivor whose last thread had ended never exited |
 | [timelines-side-by-side-lost-in-rank-containers](timelines-side-by-side-lost-in-rank-containers.md) | With a container for each rank under MPICH, jobs side by side erased each other's timelines |
 | [transpose-in-place-holds-back-error](transpose-in-place-holds-back-error.md) | A transpose in place held back its error, and took five times its memory |
-| [twin-launchers-run-on-both-sides-of-cut](twin-launchers-run-on-both-sides-of-cut.md) | If a launcher that is only cut off is started again, both sides of a cut could run the job |
+| [twin-launchers-run-on-both-sides-of-cut](twin-launchers-run-on-both-sides-of-cut.md) | If a launcher that is only cut off is started again, both sides of a cut can run the job |
 | [two-jobs-get-one-mpi-name](two-jobs-get-one-mpi-name.md) | Two jobs with one run id had one name for MPI |
 | [two-jobs-pass-the-memory-check](two-jobs-pass-the-memory-check.md) | Two jobs that start together could both pass the check of free memory |
 | [two-node-launcher-calls-finished-job-failed](two-node-launcher-calls-finished-job-failed.md) | In a job of two nodes, a replaced launcher still said that the finished job had failed |
