@@ -321,6 +321,9 @@ void WriterLine::end(bool is_finished) noexcept {
 
 void WriterLine::hang_up() {
   if (backup_) backup_->hang_up();
+  // A paused backup would keep a pipe on stderr open, and with it the rank's script.
+  if (const pid_t own = find_writer().value_or(0); watched_ != nullptr && own > 0)
+    ::kill(own, SIGCONT);
   ::shutdown(socket_.get(), SHUT_WR);  // A forked child may have it too.
   letters_.clear();
   listener_ = Fd();

@@ -69,6 +69,30 @@ class Backups(FailingDiskTest):
         wait_for(lambda: len(self.processes("landfall-writer")) == 1, "the first one's end")
         self.assert_ends_with_the_last(job)
 
+    def test_no_rank_but_the_first_is_late_to_call_the_new_writer_as_they_leave(self):
+        job = self.saver("--ranks-per-node 2 --silence 1h", f"unfinished {self.STEPS}")
+        job.await_text("the disk has it", 2)
+        self.touch("slow_rename", "go", "end")
+        lease = next(self.dir.glob("*/*/lease"))
+        wait_for(lambda: lease.read_bytes()[8] == 1, "the lease to say that the job is closing")
+        (writer,) = self.processes("landfall-writer")
+        first = self.processes("saving_rank", rank=0)
+        self.freeze(first)
+        self.signal_all([writer], signal.SIGKILL)
+        job.await_text("starting another")
+        self.mend("slow_rename")
+        self.signal_all(first, signal.SIGCONT)
+        self.succeeds(job)
+        self.assertEqual(self.listing()[0], (3, "whole"), job.text)
+
+    def test_a_paused_backup_holds_no_pipe_of_a_finished_rank(self):
+        job = self.launch(f"--checkpoint-dir {self.dir}", "sh", "-c",
+                          f"{SAVER} save=1 await_file=go 2>&1 | cat")
+        job.await_text("saved 1")
+        self.freeze(self.processes("landfall-backup"))
+        self.touch("go")
+        self.succeeds(job)
+
     def test_a_killed_backup_is_replaced_in_silence(self):
         job = self.saver("--ranks-per-node 2", "save=1 await_file=go save_until=end")
         job.await_text("saved 1", 2)

@@ -180,7 +180,7 @@ void Desk::answer(const Request& request, const char* kind, const Fields& values
 Desk::Ending Desk::ending() {
   const std::scoped_lock lock(mutex_);
   return {news_, std::ranges::all_of(lines_, &Line::has_ended),
-          finished_ranks_ == std::ssize(lines_) && !is_cut_short_};
+          finished_ranks_ == std::ssize(lines_) && !is_cut_short_, !requests_.empty()};
 }
 
 bool Desk::has_all_ranks() {

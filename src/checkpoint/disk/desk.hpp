@@ -38,6 +38,7 @@ class Desk final : public Drain::Host {
     std::uint64_t news = 0;  ///< Grows with each checkpoint that is handed over.
     bool is_complete = false;
     bool is_finished = false;
+    bool has_requests = false;
   };
 
   Desk(Fd listener, int local_ranks) : listener_(std::move(listener)), local_ranks_(local_ranks) {}

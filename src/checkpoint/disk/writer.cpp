@@ -139,6 +139,7 @@ class Writer {
       } else {
         await_ranks();
         const Desk::Ending ending = desk_.ending();
+        if (ending.has_requests) continue;  // A late rank 0 has yet to be given the folder.
         if (std::exchange(closed_at, ending.news) != ending.news) drain_.close();
         if (ending.is_complete) {
           // If a rank is missing, the backup still needs the folder.
