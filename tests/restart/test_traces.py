@@ -1,8 +1,10 @@
 """What launchers leave on their machines for their successors, also across a reboot."""
 
 import ctypes
+import os
 import shutil
 import socket
+import subprocess
 
 from machines import ip, main_in_a_sandbox
 from test_returns import SAVER, ReturnsTest
@@ -39,6 +41,14 @@ class AllKilled(ReturnsTest):
         self.launchers[0].finish()
         self.kill(1)
         self.assertNotRegex(self.text, "run.[12]")
+
+    def test_do_not_bind_a_container_with_its_own_shared_memory(self):
+        self.start_job(words=1000)
+        self.crash(0, 1)
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
+        if os.statvfs("/dev/shm").f_fsid == 0:
+            self.skipTest("before Linux 5.13, a tmpfs has no id")
+        self.begin_afresh()
 
     def test_leave_another_run_id_free(self):
         self.start_job(words=1000)

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <fstream>
 #include <thread>
 
+#include "base/bytes.hpp"
 #include "base/hash.hpp"
 #include "launcher/own_files.hpp"
 
@@ -22,16 +24,41 @@ std::uint64_t hash_of_boot() {
   return hash_text(boot);
 }
 
-std::string read_all(const std::shared_ptr<const Fd>& file) {
+/// Begins each file.
+struct NoteOrigin {
+  std::uint64_t boot;
+  std::uint64_t memory_folder;
+};
+
+NoteOrigin own_origin() {
+  struct statvfs folder {};
+  ::statvfs("/dev/shm", &folder);
+  return {hash_of_boot(), folder.f_fsid};
+}
+
+std::pair<NoteOrigin, std::string> read_all(const std::shared_ptr<const Fd>& file) {
   struct stat status {};
-  if (!file || ::fstat(file->get(), &status) < 0) return "";
-  std::string text(status.st_size, '\0');
-  return ::pread(file->get(), text.data(), text.size(), 0) == status.st_size ? text : "";
+  if (!file || ::fstat(file->get(), &status) < 0) return {};
+  std::string all(status.st_size, '\0');
+  if (::pread(file->get(), all.data(), all.size(), 0) != status.st_size) return {};
+  Bytes bytes = std::as_bytes(std::span(all));
+  const auto origin = take<NoteOrigin>(bytes);
+  if (!origin) return {};
+  return {*origin, all.substr(sizeof(NoteOrigin))};
 }
 
 bool overwrite(const Fd& file, const std::string& text) {
-  return ::pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text) &&
-         ::ftruncate(file.get(), std::ssize(text)) == 0;
+  static const NoteOrigin kOwn = own_origin();
+  const std::string all =
+      text.empty() ? "" : std::string(reinterpret_cast<const char*>(&kOwn), sizeof kOwn) + text;
+  return ::pwrite(file.get(), all.data(), all.size(), 0) == std::ssize(all) &&
+         ::ftruncate(file.get(), std::ssize(all)) == 0;
+}
+
+/// Containers that share /var/tmp are different machines, unless they share /dev/shm too.
+bool is_of_another_container(const NoteOrigin& origin) {
+  const NoteOrigin own = own_origin();
+  return origin.boot == own.boot && origin.memory_folder != own.memory_folder;
 }
 
 }  // namespace
@@ -64,12 +91,13 @@ KeptNote::KeptNote(const std::string& name)
       each->fd.reset();
     }
   }
-  synced_ = syncing_ = read_all(on_disk_.fd);
+  const auto [origin, lasting] = read_all(on_disk_.fd);
+  synced_ = syncing_ = lasting;
   // The predecessor may have died before it could.
   if (!synced_.empty()) ::fsync(on_disk_.fd->get());
-  text_ = read_all(in_memory_.fd);
+  text_ = read_all(in_memory_.fd).second;
   is_from_disk_ = text_.empty();
-  if (is_from_disk_) write(synced_);
+  if (is_from_disk_ && !is_of_another_container(origin)) write(synced_);
 }
 
 KeptNote::~KeptNote() {

@@ -74,7 +74,9 @@ Legacy::Legacy(const Meeting& meeting, int launcher, Time now)
 
 Vote Legacy::vote() const {
   const Vote found = vote_in(vote_.text());
-  return vote_.is_from_disk() && vote_.text() != text_of(found) + machine_ ? Vote{} : found;
+  if (!vote_.is_from_disk()) return found;
+  // A reboot or a cleaning takes the trace too. A vote that is removed alone stays removed.
+  return trace_.is_from_disk() && vote_.text() == text_of(found) + machine_ ? found : Vote{};
 }
 
 std::string Legacy::line_of(const RunTrace& trace) const {
