@@ -11,6 +11,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 |---|---|
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
+| [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocks a PE's last flush |
 | [cached-listing-stays-in-colleagues-folder](cached-listing-stays-in-colleagues-folder.md) | On sshfs, listings of a colleague's folder still come from the cache |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
 | [coordinators-hold-both-copies](coordinators-hold-both-copies.md) | Two coordinators could hold both copies of a piece |
@@ -18,6 +19,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [cut-off-leaver-writes-beside-successor](cut-off-leaver-writes-beside-successor.md) | A cut-off program that has left its job can write beside its successor |
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can be late |
+| [dropped-plan-in-two-rounds-ends-job](dropped-plan-in-two-rounds-ends-job.md) | A dead link ends the job after a dropped plan whose vote has two rounds |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
 | [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
@@ -39,8 +41,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
+| [jobs-of-sub-communicators-collide-on-fixed-ports](jobs-of-sub-communicators-collide-on-fixed-ports.md) | Jobs of sub-communicators collide on fixed ports |
 | [join-fails-after-mpi-finalize](join-fails-after-mpi-finalize.md) | Under mpirun or srun, joining after MPI_Finalize failed now and then |
 | [judges-fault-lawful-schedules](judges-fault-lawful-schedules.md) | The simulator's judges fault some schedules that keep the promises |
+| [kill-behind-tee-counts-as-finished](kill-behind-tee-counts-as-finished.md) | A run counts as finished if its script hides a kill |
 | [kill-without-inodes-counts-as-finished](kill-without-inodes-counts-as-finished.md) | On a disk without inodes, a rank that is killed after leaving leaves its run "finished" |
 | [killed-output-server-counts-as-finished](killed-output-server-counts-as-finished.md) | A run stays "finished" if its output server is killed as it writes the results |
 | [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
@@ -49,6 +53,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [lossy-link-between-two-cuts-ends-job](lossy-link-between-two-cuts-ends-job.md) | Two short cuts of a lossy link counted as one |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | On a lossy path the error is late if dozens of small reductions are open |
 | [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needed ended the job, after a mismatch on a dropped plan |
+| [member-with-output-server-takes-skipped-ones-state](member-with-output-server-takes-skipped-ones-state.md) | Beside an output server, a member got a skipped one's state |
 | [missing-page-holds-step](missing-page-holds-step.md) | A page that never comes holds its step without an error |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [move-harms-sound-job](move-harms-sound-job.md) | A move from a slow machine could end a job that would have finished |
@@ -63,9 +68,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [own-handler-hangs-in-mpi-call](own-handler-hangs-in-mpi-call.md) | Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut |
 | [pair-does-not-outlive-reboot](pair-does-not-outlive-reboot.md) | A job of two nodes did not outlive the reboot of one |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
-| [pe-hangs-in-mpi-finalize-at-exit](pe-hangs-in-mpi-finalize-at-exit.md) | A PE that called MPI_Finalize at exit stayed for its whole grace |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
 | [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that races with its target's `mprotect` can kill that PE |
+| [renewed-frame-is-reused-too-early](renewed-frame-is-reused-too-early.md) | After a renewal, a frame's memory may be reused before the card has read it |
 | [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
 | [rounds-end-job-under-address-limit](rounds-end-job-under-address-limit.md) | Under `ulimit -v`, a preloaded call in rounds can end the job instead of failing alone |
@@ -92,6 +97,29 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [anonymous-union-crashes-compiler](anonymous-union-crashes-compiler.md) | An anonymous union crashed GCC |
+| [checkpoint-overwrites-pointer-to-write](checkpoint-overwrites-pointer-to-write.md) | With a static libgfortran, a checkpoint overwrote a pointer to `write` |
+| [checkpoint-skips-fmemopen-stream](checkpoint-skips-fmemopen-stream.md) | A checkpoint did not flush an `fmemopen` stream |
+| [failing-pe-lingers-after-its-destructors](failing-pe-lingers-after-its-destructors.md) | A failing PE's thread crashed after its destructors |
+| [global-exit-cuts-mpi-finalize-in-silence](global-exit-cuts-mpi-finalize-in-silence.md) | `shmem_global_exit(0)` cut `MPI_Finalize` short, and lost results |
+| [helpers-look-at-input-refuses-job](helpers-look-at-input-refuses-job.md) | A child's look at the input counted as the job's read |
+| [joining-changes-type-of-couts-buffer](joining-changes-type-of-couts-buffer.md) | Joining changed the type of `std::cout`'s buffer |
+| [listing-on-sshfs-changes-dates-of-users-files](listing-on-sshfs-changes-dates-of-users-files.md) | On sshfs, a listing changed the dates of the user's files |
+| [named-job-is-refused-over-a-variable](named-job-is-refused-over-a-variable.md) | A named job was refused its checkpoint over a variable |
+| [new-writer-forgets-late-claim](new-writer-forgets-late-claim.md) | After a passing error at the claim, a new writer never wrote |
+| [other-users-calls-stall-mpich](other-users-calls-stall-mpich.md) | Another user's calls held up an MPICH job |
+| [own-handler-rank-is-ended-while-it-works](own-handler-rank-is-ended-while-it-works.md) | The preload ended ranks that were still working |
+| [paused-backup-hangs-piped-script](paused-backup-hangs-piped-script.md) | A paused backup held a finished run |
+| [pe-hangs-in-mpi-finalize-at-exit](pe-hangs-in-mpi-finalize-at-exit.md) | A PE that called MPI_Finalize at exit stayed for its whole grace |
+| [renamed-fortran-file-hides-lost-output](renamed-fortran-file-hides-lost-output.md) | A renamed Fortran file hid its failed write |
+| [restored-cout-buffer-is-not-watched](restored-cout-buffer-is-not-watched.md) | `std::cout` was not watched once the program put its first buffer back |
+| [scratch-variable-forfeits-checkpoint](scratch-variable-forfeits-checkpoint.md) | `SCRATCH=$(mktemp -d)` cost an unnamed job its restart |
+| [second-guarded-mpi-finalize-hangs-pe](second-guarded-mpi-finalize-hangs-pe.md) | A second, guarded `MPI_Finalize` hung a PE |
+| [suspended-job-of-release-loses-its-folder](suspended-job-of-release-loses-its-folder.md) | A suspended job of 0.5.0 lost its folder to this version |
+| [suspended-last-machine-fails-finished-job](suspended-last-machine-fails-finished-job.md) | A suspension of the last machine failed a finished job |
+| [trace-calls-another-runs-launcher](trace-calls-another-runs-launcher.md) | Runs with different rendezvous ended each other |
+| [trace-refuses-run-in-new-container](trace-refuses-run-in-new-container.md) | A killed run's trace refused a new run in another container |
+| [writer-killed-in-leave-loses-last-checkpoint](writer-killed-in-leave-loses-last-checkpoint.md) | A writer that was killed during `leave` lost the last checkpoint |
 | [allocate-holds-back-error](allocate-holds-back-error.md) | A large `allocate` held back the error of a fault |
 | [cached-listing-gives-other-jobs-state](cached-listing-gives-other-jobs-state.md) | On sshfs, a job restored another job's state |
 | [cached-listing-hides-newest-checkpoint](cached-listing-hides-newest-checkpoint.md) | On sshfs, a restore passed over the newest checkpoint |

@@ -1,0 +1,9 @@
+# Runs with different rendezvous ended each other
+
+**Found by** an independent tester (a model).
+
+**Cause.** Whoever answered at [a recalled address](trace-joins-job-of-another-rendezvous.md) counted as a launcher of this rendezvous.
+
+**Fix.** Such a call names the process that it is for.
+
+**Test.** `restart.traces.AllKilled`.
