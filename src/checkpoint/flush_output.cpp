@@ -18,16 +18,6 @@
 #include "checkpoint/flush_fortran.hpp"
 #include "checkpoint/watched_cout.hpp"
 
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's names.
-extern "C" {
-// glibc exports its list of streams, but declares it in no header.
-void _IO_list_lock();
-void _IO_list_unlock();
-FILE* _IO_iter_begin();
-FILE* _IO_iter_next(FILE*);
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
-
 namespace landfall {
 namespace {
 

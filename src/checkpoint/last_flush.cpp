@@ -10,16 +10,7 @@
 #include "base/blocked_signals.hpp"
 #include "base/quiet_thread.hpp"
 #include "checkpoint/flush_fortran.hpp"
-
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): glibc's names.
-extern "C" {
-// glibc exports its list of streams, but declares it in no header.
-void _IO_list_lock();
-void _IO_list_unlock();
-FILE* _IO_iter_begin();
-FILE* _IO_iter_next(FILE*);
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+#include "checkpoint/flush_output.hpp"
 
 namespace landfall {
 namespace {
