@@ -209,7 +209,8 @@ int limit_this_handler() try {
     guard_handlers_against_idle_threads();
     await_others();
   }
-  if (status != 0) at_mpi_finalize(limit_this_handler);
+  // After shmem_global_exit, the awaited PE may only be slow to save its results.
+  if (announced) at_mpi_finalize(limit_this_handler);
   if (runtime != nullptr && runtime->process == getpid()) {
     const std::scoped_lock awaits_the_watchers_flush(runtime->mutex);
   }

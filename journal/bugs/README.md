@@ -15,11 +15,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [cached-listing-stays-in-colleagues-folder](cached-listing-stays-in-colleagues-folder.md) | On sshfs, listings of a colleague's folder still come from the cache |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
 | [coordinators-hold-both-copies](coordinators-hold-both-copies.md) | Two coordinators could hold both copies of a piece |
+| [cout-without-badbit-hides-lost-output](cout-without-badbit-hides-lost-output.md) | A parted `std::cout` can lose output without becoming bad |
 | [create-from-group-fails-under-landfall-run](create-from-group-fails-under-landfall-run.md) | Open MPI 5's `MPI_Comm_create_from_group` fails under `landfall run` |
 | [cut-off-leaver-writes-beside-successor](cut-off-leaver-writes-beside-successor.md) | A cut-off program that has left its job can write beside its successor |
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can be late |
 | [dropped-plan-in-two-rounds-ends-job](dropped-plan-in-two-rounds-ends-job.md) | A dead link ends the job after a dropped plan whose vote has two rounds |
+| [failure-before-join-counts-as-finished](failure-before-join-counts-as-finished.md) | Behind a pipe, a member that fails before it joins counts as finished |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
 | [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
@@ -31,12 +33,14 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-parameterized-component-refused-by-leftover](fortran-parameterized-component-refused-by-leftover.md) | A parameterized type's array may be refused, by what its memory held before |
 | [fortran-section-of-strings-moves-other-elements](fortran-section-of-strings-moves-other-elements.md) | A section of strings of deferred length moves other elements |
 | [global-exit-0-fails-beside-carried-call](global-exit-0-fails-beside-carried-call.md) | `shmem_global_exit(0)` gives status 1 if other PEs wait in a carried MPI call |
+| [global-exit-0-hangs-in-mpi-finalize](global-exit-0-hangs-in-mpi-finalize.md) | After `shmem_global_exit`, `MPI_Finalize` at exit waits for a PE that computed |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [half-greeting-on-fabric-port-ends-job](half-greeting-on-fabric-port-ends-job.md) | Half a greeting on a fabric's port ends the job |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
 | [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see was saved and sent as an address |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
+| [idle-thread-loses-survivors-destructors](idle-thread-loses-survivors-destructors.md) | Under `mpirun`, a failing PE with an idle thread costs the others their destructors |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
@@ -69,10 +73,14 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [pair-does-not-outlive-reboot](pair-does-not-outlive-reboot.md) | A job of two nodes did not outlive the reboot of one |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
+| [profiler-hides-stopped-mpi-rank](profiler-hides-stopped-mpi-rank.md) | A preloaded profiler hides a stopped MPI rank in a script |
 | [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that races with its target's `mprotect` can kill that PE |
+| [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` has removed ends the job |
 | [renewed-frame-is-reused-too-early](renewed-frame-is-reused-too-early.md) | After a renewal, a frame's memory may be reused before the card has read it |
 | [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
+| [restarted-container-drops-trace](restarted-container-drops-trace.md) | A restarted container loses its trace |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
+| [reused-inode-hides-lost-fortran-output](reused-inode-hides-lost-fortran-output.md) | A reused inode hides lost Fortran output |
 | [rounds-end-job-under-address-limit](rounds-end-job-under-address-limit.md) | Under `ulimit -v`, a preloaded call in rounds can end the job instead of failing alone |
 | [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
@@ -84,6 +92,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [stopped-mpi-rank-shows-after-a-minute](stopped-mpi-rank-shows-after-a-minute.md) | Without the preload, a stopped MPI rank showed only after a minute |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
+| [trace-misses-restarted-launcher](trace-misses-restarted-launcher.md) | A trace does not lead to a launcher that has been started again |
+| [twice-failed-fortran-write-ends-job](twice-failed-fortran-write-ends-job.md) | A Fortran write that fails twice and then succeeds ends the job |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unflushable-fortran-ends-sound-program](unflushable-fortran-ends-sound-program.md) | A checkpoint ends a sound Fortran program whose units it cannot flush |
 | [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
@@ -97,6 +107,10 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [finalize-limit-kills-pe-that-still-saves](finalize-limit-kills-pe-that-still-saves.md) | The limit on `MPI_Finalize` killed a PE that was still saving |
+| [launcher-hangs-on-once-suspended-machine](launcher-hangs-on-once-suspended-machine.md) | A launcher overslept on a machine that had once been suspended |
+| [second-start-on-copied-disk-takes-vote](second-start-on-copied-disk-takes-vote.md) | On a copied disk, the second launcher took the original's vote |
+| [short-pauses-add-up-for-plain-mpi](short-pauses-add-up-for-plain-mpi.md) | Short pauses of a plain MPI rank added up |
 | [anonymous-union-crashes-compiler](anonymous-union-crashes-compiler.md) | An anonymous union crashed GCC |
 | [checkpoint-overwrites-pointer-to-write](checkpoint-overwrites-pointer-to-write.md) | With a static libgfortran, a checkpoint overwrote a pointer to `write` |
 | [checkpoint-skips-fmemopen-stream](checkpoint-skips-fmemopen-stream.md) | A checkpoint did not flush an `fmemopen` stream |

@@ -6,7 +6,7 @@
 
 **Cause.** [PEs within MPI end by themselves](shmem-with-mpi-loses-output-and-status.md), and `MPI_Finalize` waited for the dead one.
 
-**Fix.** A PE whose status is not 0 sets an attribute on `MPI_COMM_SELF`, whose callback is the first thing that `MPI_Finalize` runs. From then on that handler has 4 s.
+**Fix.** A PE that reports a fault sets an attribute on `MPI_COMM_SELF`, whose callback is the first thing that `MPI_Finalize` runs. From then on that handler has 4 s.
 After those the PE says that it skips the rest.
 
 **Tried and undone.** The callback called `exit` again, so that glibc went on with the next handler. An independent tester (a model) lost an `ofstream` that way with status 0,

@@ -98,6 +98,20 @@ class Endings(MpiTest):
         job = self.launch("--nodes 1 --startup-timeout 8s", RANK, "init", "stop")
         self.fails(job, "uses MPI, and has been stopped for 8")
 
+    def test_short_pauses_do_not_add_up(self):
+        job = self.launch("--nodes 1 --ranks-per-node 2", RANK, "init", "describe", "receive")
+        job.await_text("sum 1", 2)
+        rank = self.rank(1)
+        times = Path(f"/proc/{rank}/schedstat")
+        for _ in range(8):
+            os.kill(rank, signal.SIGSTOP)
+            time.sleep(1)
+            before = times.read_text()
+            os.kill(rank, signal.SIGCONT)
+            wait_for(lambda: times.read_text() != before, "the rank to run")
+        job.process.terminate()
+        self.fails(job, "interrupted by SIGTERM")
+
     def test_an_exit_without_mpi_finalize_is_a_failure(self):
         job = self.launch("--nodes 2", RANK, *"init describe exit@1 receive".split())
         self.fails(job, "rank 1 (node 1) exited without MPI_Finalize")

@@ -227,7 +227,7 @@ add_restart_tests(twins Spares Halves Successors Heirs Sleepers Holders InTurn O
                   EarlierHolders Finishers ReplacedPairs Rivals Hosts)
 add_restart_tests(shutdowns Holders Pairs Members Rolling Followers Links Heirs)
 add_restart_tests(returns FinishedJobs LoneSpares Reboots)
-add_restart_tests(traces AllKilled Crashes ScriptsFolders LostHosts)
+add_restart_tests(traces AllKilled Crashes ScriptsFolders EarlierSuspensions LostHosts)
 add_restart_tests(partings Moves Hangs Farewells Echoes)
 set_tests_properties(restart.partings.Moves PROPERTIES LABELS no-sanitizer)
 add_restart_tests(room BusyHeirs SoleHeirs Survivors)

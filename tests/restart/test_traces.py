@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 
+from harness import LANDFALL
 from machines import ip, main_in_a_sandbox
 from test_returns import SAVER, ReturnsTest
 
@@ -86,6 +87,20 @@ class Crashes(ReturnsTest):
         self.boot(1, *self.line)
         self.all_restore()
 
+    def test_a_copy_of_the_disk_gets_no_vote_at_its_second_start_either(self):
+        def votes():
+            return [note.read_bytes() for note in self.notes(self.PORT, "/dev/shm", 1)
+                    if "-vote-" in note.name]
+        self.NODES, self.SPARES = 2, 0
+        self.assertEqual(ctypes.CDLL(None).unshare(CLONE_NEWUTS), 0)
+        socket.sethostname("original")
+        self.start_job(words=1000)
+        self.crash(0, 1)
+        socket.sethostname("copy")
+        self.boot(1, "--max-restarts 2 --startup-timeout 1s", SAVER)
+        self.launchers[1].finish()
+        self.assertNotIn(b"original", b"".join(votes()))
+
     def test_nor_a_spare_that_lives(self):
         self.outlive(2, 1, 1, 2)
 
@@ -116,6 +131,16 @@ class ScriptsFolders(ReturnsTest):
         self.lose(*range(self.NODES + self.SPARES))
         self.boot_all(*self.LINE)
         self.all_restore()
+
+
+class EarlierSuspensions(ReturnsTest):
+    def test_put_off_no_deadline(self):
+        later = ["unshare", "--time", "--boottime", "3600", "--fork"]
+        if subprocess.run([*later, "true"]).returncode != 0:
+            self.skipTest("this machine has no time namespaces")
+        job = self.start(*later, LANDFALL, *"run --ranks-per-node 2 --grace 1s -- sh -c".split(),
+                         "[ $LANDFALL_RANK = 0 ] || exec sleep 999; exit 3")
+        self.fails(job, "exited with status 3", status=3)
 
 
 class LostHosts(ReturnsTest):

@@ -31,7 +31,13 @@ std::optional<StoppedRanks::Overdue> StoppedRanks::look(const std::map<int, pid_
     MpiProgram& program = programs_[rank];
     if (program.pid == 0) program.pid = find_mpi_program(root, table ? *table : table.emplace());
     const Process process = find_process(program.pid).value_or(Process{});
-    program = {process.pid, process.stopped ? program.stopped + kLookPeriod : Duration{}};
+    std::uint64_t time_run = 0;
+    std::ifstream(fmt::format("/proc/{}/schedstat", process.pid)) >> time_run;
+    const bool has_stayed = process.stopped && time_run == program.time_run;
+    program = {
+        process.pid,
+        (has_stayed ? program.stopped : Duration{}) + (process.stopped ? kLookPeriod : Duration{}),
+        time_run};
     any_runs |= !process.stopped;
   }
   if (!any_runs) limit = limit_for_all;

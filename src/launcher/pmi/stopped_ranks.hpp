@@ -28,6 +28,7 @@ class StoppedRanks {
   struct MpiProgram {
     pid_t pid = 0;
     Duration stopped{};
+    std::uint64_t time_run = 0;  ///< It grows between two pauses, however short the gap.
   };
 
   std::map<int, MpiProgram> programs_;  ///< By rank.

@@ -27,7 +27,9 @@ void EventLoop::wait(std::initializer_list<int> fds, Time deadline) {
         .async_wait(asio::posix::descriptor_base::wait_read, [](const std::error_code&) {});
   }
   context_->restart();
-  context_->run_one_until(deadline);
+  // Asio's clock lags behind ours by the machine's suspensions.
+  const Time now = clock_now();
+  context_->run_one_for(std::clamp(deadline, now, now + std::chrono::hours(24)) - now);
   for (auto& descriptor : watched) descriptor.release();
   context_->restart();
   const Time end = clock_now() + kLongestTurn;

@@ -70,7 +70,10 @@ Legacy::Legacy(const Meeting& meeting, int launcher, Time now)
       trace_(name_note("run", meeting, launcher, describe_run(meeting.run))),
       token_(hash_text(meeting.token)),
       directory_(trace().run == 0 ? "" : trace_.text().substr(trace_.text().find('\n') + 1)),
-      next_look_(now + kLookPeriod) {}
+      next_look_(now + kLookPeriod) {
+  // The next launcher would find a refused copy in /dev/shm, and trust it.
+  if (vote().run == 0) vote_.write("");
+}
 
 Vote Legacy::vote() const {
   const Vote found = vote_in(vote_.text());
