@@ -87,6 +87,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lost their output |
 | [shmem-thread-loses-buffered-output](shmem-thread-loses-buffered-output.md) | A PE with another thread lost its Fortran and `ofstream` output |
 | [short-cuts-end-fabric-job](short-cuts-end-fabric-job.md) | Short cuts, or one broken connection, end a job on the fabric |
+| [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
 | [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
@@ -196,7 +197,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shutdown-after-a-member-ends-ensemble](shutdown-after-a-member-ends-ensemble.md) | A shutdown ended an ensemble whose member was writing its results |
 | [shutdown-after-leave-hands-on-nothing](shutdown-after-leave-hands-on-nothing.md) | A launcher that was shut down after its ranks had left a job handed on nothing |
 | [shutdown-that-reaches-rank-first-ends-ensemble](shutdown-that-reaches-rank-first-ends-ensemble.md) | A shutdown ended an ensemble if it reached a rank before its launcher |
-| [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
 | [sigterm-does-not-wait-for-stalled-write](sigterm-does-not-wait-for-stalled-write.md) | Under `mpirun`, SIGTERM does not wait for a write that has stalled |
 | [sigterm-in-last-write-unfinishes-run](sigterm-in-last-write-unfinishes-run.md) | SIGTERM during the last write left a successful run "stopped" |
 | [spare-and-one-successor-ignore-the-disk](spare-and-one-successor-ignore-the-disk.md) | A spare could not stand in for a member once all members were lost |

@@ -54,8 +54,7 @@ RankDriver::RankDriver(Attachment& attachment, int rank)
       queues_(*node_.ranks[config_.job.places[rank].local].queues),
       bell_(queues_.caller_bell),
       socket_(std::move(attachment.sockets), config_, kRankSocket, node_.status, queues_.counts),
-      timer_(
-          checked(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")),
+      timer_(checked(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")),
       progress_(node_, config_.job.places[rank].local, *attachment.memory,
                 {{config_.network, config_.seed},
                  config_.streaming_bytes,
