@@ -3,31 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <utility>
 
 #include "base/clock.hpp"
 #include "landfall/error.hpp"
+#include "launcher/restart/mesh_messages.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
 namespace {
 
 using namespace std::chrono_literals;
+using namespace mesh_messages;
 using Fault = TlsConnection::Fault;
-
-/// Follows the join. Fields: the caller's incarnation, the number of its call, its address, and its
-/// detours.
-constexpr const char* kCall = "call";
-/// The listener's only message. Fields: its incarnation, and how many addresses it knows.
-constexpr const char* kWelcome = "welcome";
-/// Field: 1 if the sender wants to hear the receiver, or else 0.
-constexpr const char* kWant = "want";
-/// Five fields for each launcher: its rank, incarnation, address and detours, and 1 if the sender
-/// hears it.
-constexpr const char* kDirectory = "directory";
-/// At start-up the directory grows with every call.
-constexpr Duration kSpreadingPeriod = 250ms;
 
 constexpr Duration kShortestPause = 5ms;
 constexpr Duration kLongestPause = 250ms;
@@ -54,12 +42,6 @@ TcpEndpoint listening_endpoint(const TcpEndpoint& rendezvous, int launcher) {
   if (launcher == 0) return rendezvous;
   const SocketAddress address = address_of(rendezvous, rendezvous.address.ip(), launcher);
   return {fmt::format("port {}", ntohs(address.port())), address, !rendezvous.is_local()};
-}
-
-template <class Number = std::uint64_t>
-Number number_in(const std::string& field, Number otherwise = 0) {
-  std::from_chars(field.data(), field.data() + field.size(), otherwise);
-  return otherwise;
 }
 
 /// To close it would tell the other side that this process has ended.
@@ -394,56 +376,6 @@ void Mesh::follow_name(Time now) {
   deadline_ = std::min(deadline_, by_name_.next_call);
 }
 
-void Mesh::add_entry(Fields& directory, const LauncherId& id, Time now) const {
-  if (addresses_.at(id).is_recalled) return;
-  const bool is_live = lines_.contains(id) && lines_.at(id).is_heard(now);
-  directory.insert(directory.end(),
-                   {std::to_string(id.launcher), std::to_string(id.incarnation), host_of(id).text(),
-                    addresses_.at(id).detours, is_live ? "1" : "0"});
-}
-
-void Mesh::learn_addresses(const Fields& directory, IpAddress sender_address, bool is_recalled) {
-  for (std::size_t at = 1; at + 5 <= directory.size(); at += 5) {
-    const LauncherId id{number_in(directory[at], -1), number_in(directory[at + 1])};
-    if (id == own_ || id.incarnation == 0 || id.launcher < 0 || id.launcher >= party_.nodes)
-      continue;
-    // A launcher that cannot be reached may have moved to where the sender hears it.
-    const bool is_news = directory[at + 4] == "1" ? !lines_.contains(id) || !lines_.at(id).outgoing
-                                                  : entries_of(addresses_, id.launcher).empty();
-    const std::optional<IpAddress> address = IpAddress::parse(directory[at + 2]);
-    // The sender's loopback is the sender's machine.
-    if (is_news && address)
-      addresses_[id] = {address->is_loopback() ? sender_address : *address, directory[at + 3],
-                        is_recalled};
-  }
-}
-
-std::string Mesh::directory() const {
-  Fields directory{kDirectory};
-  // None counts as heard, so that these never take the place of newer addresses.
-  for (const auto& [id, address] : addresses_) add_entry(directory, id, kNever);
-  return pack(directory);
-}
-
-void Mesh::recall(const std::string& directory) try {
-  learn_addresses(unpack(directory), IpAddress::loopback(), true);
-} catch (const Error&) {
-  // A crash has torn it.
-}
-
-void Mesh::spread_addresses(Time now) {
-  if (!wants_all_) unspread_.clear();
-  if (unspread_.empty()) return;
-  if (now < next_spreading_) {
-    deadline_ = std::min(deadline_, next_spreading_);
-    return;
-  }
-  next_spreading_ = now + kSpreadingPeriod;
-  unspread_.insert(unspread_.begin(), kDirectory);
-  for (const LauncherId& id : listeners()) send(id, unspread_);
-  unspread_.clear();
-}
-
 void Mesh::send(const LauncherId& to, const Fields& fields) {
   const auto found = lines_.find(to);
   if (found == lines_.end()) return;
@@ -473,20 +405,6 @@ void Mesh::finish() {
   for (auto& [id, line] : lines_) {
     if (line.outgoing) line.outgoing->drain(loop_, deadline);
   }
-}
-
-IpAddress Mesh::host_of(const LauncherId& id) const {
-  const auto found = addresses_.find(id);
-  return found == addresses_.end() ? IpAddress() : found->second.host;
-}
-
-std::vector<IpAddress> Mesh::ways_to(const LauncherId& id) const {
-  const IpAddress host = host_of(id);
-  if (!host) return {};
-  std::vector<IpAddress> ways = meeting_.detours.accept(addresses_.at(id).detours);
-  std::erase(ways, host);
-  ways.insert(ways.begin(), host);
-  return ways;
 }
 
 bool Mesh::is_unanswered(const LauncherId& id) const {

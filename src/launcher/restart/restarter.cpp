@@ -6,11 +6,9 @@
 
 #include <future>
 #include <random>
-#include <thread>
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
-#include "base/log.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
@@ -18,6 +16,7 @@
 #include "launcher/restart/fence.hpp"
 #include "launcher/restart/handover.hpp"
 #include "launcher/restart/legacy.hpp"
+#include "launcher/restart/notices.hpp"
 #include "launcher/restart/standard_input.hpp"
 #include "launcher/supervisor.hpp"
 
@@ -37,14 +36,6 @@ constexpr Duration kPauseForEachPeer = 80us;
 std::uint64_t draw_incarnation() {
   std::random_device source;
   return std::uniform_int_distribution<std::uint64_t>(1)(source);
-}
-
-/// A reader that is behind must not stop the heartbeats, nor keep the launcher from exiting.
-std::future<void> log_in_background(std::string line) {
-  std::packaged_task<void()> task([line = std::move(line)] { log_line("{}", line); });
-  std::future<void> is_written = task.get_future();
-  std::thread(std::move(task)).detach();
-  return is_written;
 }
 
 RankProgress progress_of(const Launch& launch, const Outcome& outcome) {
@@ -78,16 +69,6 @@ Launch at_place(Launch launch, int place) {
 std::optional<Legacy> open_legacy(const Launch& launch, const std::optional<Meeting>& meeting) {
   if (!meeting || !launch.seat) return std::nullopt;
   return std::make_optional<Legacy>(*meeting, launch.seat->node, clock_now());
-}
-
-std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules, bool has_folder) {
-  const std::string base = plan.base.exists()             ? fmt::format("step {}", plan.base.step)
-                           : rules.has_disk || has_folder ? "what is on disk"
-                                                          : "the beginning";
-  if (plan.is_retry)
-    return fmt::format("trying again from {}, which uses no restart: {}", base, plan.news);
-  return fmt::format("restart {} of {} from {}: {}", plan.restarts, rules.max_restarts, base,
-                     plan.news);
 }
 
 class Restarter {
@@ -214,7 +195,7 @@ class Restarter {
     if (legacy_ && mesh_)
       legacy_->advance(agreement_, *mesh_, attempt_ && attempt_->supervisor.has_started_ranks(),
                        now);
-    give_advice(now);
+    adviser_.advance(agreement_, rules_, now);
     // As a node's keeper does. The kernel hangs up on a stopped group once its last rank is gone.
     if (agreement_.status().run != 0 && phase() == LauncherPhase::idle && ::getpgrp() != ::getpid())
       ::setpgid(0, 0);
@@ -264,22 +245,6 @@ class Restarter {
   bool awaits_probe() const {
     return probe_ && phase() == LauncherPhase::ending && interrupt_ == 0 &&
            !probe_->results().is_conclusive;
-  }
-
-  /// At the end of a wait the checkpoint is gone, and the advice would come too late. A wait
-  /// without a limit is told of again and again.
-  void give_advice(Time now) {
-    const std::string advice = agreement_.advice();
-    const bool is_endless = agreement_.awaits_data_network();
-    if (advice.empty() || std::exchange(wait_is_endless_, is_endless) != is_endless)
-      next_advice_ = {};
-    if (advice.empty() || now < next_advice_) return;
-    next_advice_ = is_endless ? now + rules_.patience : kNever;
-    const std::string wait =
-        is_endless
-            ? "keeps the checkpoint until the network is back or a signal comes"
-            : fmt::format("waits up to {} (--startup-timeout)", format_duration(rules_.patience));
-    log_in_background(fmt::format("cannot restart yet, and {}: {}", wait, advice));
   }
 
   void handle_signal(const ReceivedSignal& signal, Time now) {
@@ -446,30 +411,8 @@ class Restarter {
   }
 
   int conclude() const {
-    const Status& status = agreement_.status();
-    if (status.phase == LauncherPhase::succeeded) return 0;
-    if (const Checkpoint& last = agreement_.last_checkpoint();
-        last.exists() && !last.has_folder && !rules_.has_disk) {
-      log_line(
-          "this launcher leaves after {}, and hears of none that stays. The checkpoint of step {} "
-          "ends with the last launcher, and those that start later begin afresh. To keep "
-          "checkpoints, use --checkpoint-dir",
-          signal_name(interrupt_), last.step);
-    } else if (status.cause.empty()) {
-      const LauncherId& heir = status.will.heir;
-      log_line("this launcher leaves after {}; the others go on if they can{}",
-               signal_name(interrupt_),
-               heir.incarnation == 0 || !status.will.is_settled || status.holdings.empty()
-                   ? ""
-                   : fmt::format(", and launcher {} has taken over its checkpoint", heir.launcher));
-    } else if (status.is_in_doubt) {
-      log_line("the job's outcome is unknown here: {}", status.cause);
-    } else if (const auto trouble = mesh_ ? mesh_->trouble_meeting() : "";
-               !trouble.empty() && status.run == 0 && interrupt_ == 0) {
-      log_line("job failed: {}; {}", status.cause, trouble);
-    } else {
-      log_line("job failed: {}", status.cause);
-    }
+    if (phase() == LauncherPhase::succeeded) return 0;
+    tell_of_failure(agreement_, rules_, interrupt_, mesh_ ? mesh_->trouble_meeting() : "");
     return interrupt_ != 0 ? 128 + interrupt_ : std::max(last_status_, 1);
   }
 
@@ -493,8 +436,7 @@ class Restarter {
   std::shared_ptr<const Roll> announced_roll_;
   disk::FinishedMarks marks_;
   disk::FinishedMarks false_marks_;  ///< Of the last attempt here.
-  Time next_advice_;
-  bool wait_is_endless_ = false;
+  Adviser adviser_;
   int interrupt_ = 0;
   int last_status_ = 0;
 };
