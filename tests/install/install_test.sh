@@ -69,8 +69,8 @@ with_preload() {
     OMPI_MCA_rmaps_base_oversubscribe=1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo
   for mpi in openmpi mpich; do
     "mpicc.$mpi" "$checkout/examples/mpi/transpose.c" -o transpose
-    output=$(TMPDIR=$scratch "mpiexec.$mpi" -n 2 env LD_PRELOAD="$1/lib/liblandfall_mpi.so" \
-      LANDFALL_MPI_REPORT=1 ./transpose 2>&1)
+    output=$(TMPDIR=$scratch "$checkout/tests/mpi/with-open-input" "mpiexec.$mpi" -n 2 \
+      env LD_PRELOAD="$1/lib/liblandfall_mpi.so" LANDFALL_MPI_REPORT=1 ./transpose 2>&1)
     [[ $output == *"carried 1 of 1"* ]] || fail "the preload under $mpi printed: $output"
   done
 }

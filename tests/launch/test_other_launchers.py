@@ -14,6 +14,7 @@ from suspension import LATE_RANK, SHORT_TIMEOUT, JoinTest
 
 HERE = Path(__file__).resolve().parent
 EXAMPLES = HERE.parents[1] / "examples" / "slurm"
+MPIEXEC = [HERE.parent / "mpi" / "with-open-input", "mpiexec.hydra", "-launcher", "fork"]
 CALLS_AS_TWO_USERS = """
 import os, socket
 def call(variable, user):
@@ -197,7 +198,7 @@ class OpenMpi(JoinTest):
 
 class Mpich(JoinTest):
     def mpiexec(self, *command, **variables):
-        return self.start("mpiexec.hydra", "-launcher", "fork", "-np", 3, *command, env=variables)
+        return self.start(*MPIEXEC, "-np", 3, *command, env=variables)
 
     def test_forms_one_job_after_another(self):
         self.assertEqual(self.succeeds(self.mpiexec(STEPPER, 3)).count("of 3 on 1 nodes"), 3)
@@ -207,8 +208,7 @@ class Mpich(JoinTest):
 
     def test_gathers_through_the_ranks_that_merge_values(self):
         for ranks in (9, 67):
-            self.succeeds(self.start("mpiexec.hydra", "-launcher", "fork", "-np", ranks, GATHER,
-                                     "gather=2", "joined"))
+            self.succeeds(self.start(*MPIEXEC, "-np", ranks, GATHER, "gather=2", "joined"))
 
     def build_mpi_and_job(self):
         program = self.folder / "mpi_and_job"
@@ -302,7 +302,7 @@ class Mpich(JoinTest):
         container = ["unshare", "--map-root-user", "--pid", "--fork", "--mount-proc"]
         if self.start(*container, "true").finish() != 0:
             self.cannot_run("cannot make a PID namespace")
-        mpiexec = ["mpiexec.hydra", "-launcher", "fork", "-np", 1]
+        mpiexec = [*MPIEXEC, "-np", 1]
         for command in (container + mpiexec, mpiexec + container):
             for _ in range(2):
                 self.succeeds(self.start(*command, STEPPER, 1,

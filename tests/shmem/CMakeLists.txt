@@ -265,7 +265,8 @@ endif()
 find_program(MPICH_LAUNCHER mpiexec.mpich)
 if(MPICH_LAUNCHER)
   shmem_test(global_exit_under_mpiexec 7 "an exit handler ran"
-             ${MPICH_LAUNCHER} -n 4 $<TARGET_FILE:shmem_cases> global_exit_beside_a_slow_handler)
+             ${PROJECT_SOURCE_DIR}/tests/mpi/with-open-input ${MPICH_LAUNCHER} -n 4
+             $<TARGET_FILE:shmem_cases> global_exit_beside_a_slow_handler)
 endif()
 if(TARGET landfall_mpi)
   shmem_test(after_mpi_init_under_the_preload 0 "^" ${mpirun}
