@@ -14,7 +14,7 @@ namespace landfall {
 namespace {
 
 using namespace std::chrono_literals;
-using namespace mesh_messages;
+using mesh_messages::number_in;
 using Fault = TlsConnection::Fault;
 
 constexpr Duration kShortestPause = 5ms;
@@ -132,9 +132,9 @@ void Mesh::read(const LauncherId& id, Line& line, Time now, News& news) {
   if (!line.incoming) return;
   for (Fields& fields : line.incoming->take_messages()) {
     line.heard_at = now;
-    if (is_message(fields, kWant, 1)) {
+    if (is_message(fields, mesh_messages::kWant, 1)) {
       line.is_wanted_there = fields[1] == "1";
-    } else if (!fields.empty() && fields.front() == kDirectory) {
+    } else if (!fields.empty() && fields.front() == mesh_messages::kDirectory) {
       learn_addresses(fields, host_of(id));
     } else {
       news.messages.emplace_back(id, std::move(fields));
@@ -168,12 +168,13 @@ bool Mesh::admit(Caller& caller, Time now) {
   }
   if (is_join && caller.unread.size() < 2) return !connection.ending().empty();
   const Fields& call = caller.unread.back();
-  const LauncherId id = is_join && is_message(call, kCall, 4)
+  const LauncherId id = is_join && is_message(call, mesh_messages::kCall, 4)
                             ? LauncherId{number_in(join[1], -1), number_in(call[1])}
                             : LauncherId{};
   if (id.incarnation == 0 || id.launcher < 0 || id.launcher >= party_.nodes)
     return refuse(fmt::format("node {} did not understand this launcher", party_.node));
-  connection.send({kWelcome, std::to_string(own_.incarnation), std::to_string(addresses_.size())});
+  connection.send({mesh_messages::kWelcome, std::to_string(own_.incarnation),
+                   std::to_string(addresses_.size())});
   if (id == own_) return true;  // It has called its predecessor's address.
   Line& line = line_to(id, now);
   // A call that its maker has replaced would bring old news.
@@ -204,13 +205,14 @@ void Mesh::follow_call(const LauncherId& id, Dialer& dialer, Time now, News& new
     call.send({message::kJoin, std::to_string(party_.node), party_.layout,
                format_duration(party_.timeout)});
     if (first_route_.empty()) first_route_ = call.route();
-    call.send({kCall, std::to_string(own_.incarnation), std::to_string(dialer.number),
-               call.own_address().text(), meeting_.detours.offer(first_route_)});
+    call.send({mesh_messages::kCall, std::to_string(own_.incarnation),
+               std::to_string(dialer.number), call.own_address().text(),
+               meeting_.detours.offer(first_route_)});
     if (id.launcher == 0) node_0_trouble_.clear();
   }
   for (const Fields& fields : call.take_messages()) {
     if (is_message(fields, message::kFailed, 1) && !dialer.is_on_detour) news.refusal = fields[1];
-    if (!is_message(fields, kWelcome, 2)) continue;
+    if (!is_message(fields, mesh_messages::kWelcome, 2)) continue;
     const LauncherId found{id.launcher, number_in(fields[1])};
     news.has_lost_name |= is_by_name && party_.node == 0 && found != own_;
     if (dialer.is_on_detour && found != id) return dialer.hang_up();
@@ -254,9 +256,9 @@ void Mesh::take_answer(const LauncherId& id, Dialer& dialer, bool knows_few, Tim
   connection.watch_while_idle(party_.silence);
   addresses_[id].host = connection.peer_address();
   addresses_[id].is_recalled = false;
-  connection.send({kWant, line.is_wanted_here ? "1" : "0"});
+  connection.send({mesh_messages::kWant, line.is_wanted_here ? "1" : "0"});
   if (wants_all_ || knows_few) {
-    Fields directory{kDirectory};
+    Fields directory{mesh_messages::kDirectory};
     for (const auto& [each, address] : addresses_) add_entry(directory, each, now);
     connection.send(directory);
   }
@@ -287,7 +289,7 @@ void Mesh::connect(const Wanted& wanted, Time now) {
     const bool is_urgent = urgent.contains(id.launcher);
     const bool is_wanted = wanted.is_all || is_urgent;
     if (std::exchange(line.is_wanted_here, is_wanted) != is_wanted)
-      send(id, {kWant, is_wanted ? "1" : "0"});
+      send(id, {mesh_messages::kWant, is_wanted ? "1" : "0"});
     if (is_wanted || (line.incoming && line.is_wanted_there)) line.wanted_at = now;
     if (line.is_heard(now) || !is_heard(id.launcher, now)) line.useful_at = now;
     if (checks_stalls) {

@@ -8,7 +8,7 @@ namespace landfall {
 namespace {
 
 using namespace std::chrono_literals;
-using namespace mesh_messages;
+using mesh_messages::number_in;
 
 /// At start-up the directory grows with every call.
 constexpr Duration kSpreadingPeriod = 250ms;
@@ -40,7 +40,7 @@ void Mesh::learn_addresses(const Fields& directory, IpAddress sender_address, bo
 }
 
 std::string Mesh::directory() const {
-  Fields directory{kDirectory};
+  Fields directory{mesh_messages::kDirectory};
   // None counts as heard, so that these never take the place of newer addresses.
   for (const auto& [id, address] : addresses_) add_entry(directory, id, kNever);
   return pack(directory);
@@ -60,7 +60,7 @@ void Mesh::spread_addresses(Time now) {
     return;
   }
   next_spreading_ = now + kSpreadingPeriod;
-  unspread_.insert(unspread_.begin(), kDirectory);
+  unspread_.insert(unspread_.begin(), mesh_messages::kDirectory);
   for (const LauncherId& id : listeners()) send(id, unspread_);
   unspread_.clear();
 }
