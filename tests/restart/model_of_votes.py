@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 RULES = {
     "roll": "the product's",
+    "members": "the same, where only members speak for the last attempt",
     "ranks": "any launchers of different node ranks, of which more remember than there are spares",
     "latest": "a majority of the voters that the latest known attempt chose, in one step",
     "hasty": "the old voters are dropped before all members have the new ones",
@@ -52,6 +53,8 @@ def electorates(launchers, members):
 
 def newest_known(rule, members, lenders):
     """Or the attempt for which successors speak, as in list_successors."""
+    if rule == "members":
+        return max(each.history for each in members)
     present = (*members, *lenders)
     known = max(each.history for each in present)
     last = max(each.started for each in present)
@@ -129,6 +132,19 @@ def amendments(rule, launchers, ballot, members):
             yield (ballot, 2), roll[-1:]
 
 
+def has_heard(rule, state, members, lenders):
+    """The judge. It goes by what has happened, and shares nothing with the rules."""
+    launchers, plans, ran, _ = state
+    if max(launchers[index].history for index in members) >= ran:
+        return True
+    if rule == "members":
+        return False
+    # A lender names the checkpoint to restore. A member's successor sends the job to its disk.
+    return any(launchers[index].history >= ran for index in lenders) or any(
+        index in earlier and ran <= ballot <= launchers[index].born
+        for index in members + lenders for ballot, (earlier, _) in enumerate(plans, 1))
+
+
 def successors(rule, state, nodes, spares, most_plans):
     launchers, plans, ran, deaths = state
     for ballot, (members, roll) in enumerate(plans, 1):
@@ -167,7 +183,8 @@ def successors(rule, state, nodes, spares, most_plans):
         for (ballot, (others, _)), lenders in itertools.product(enumerate(plans, 1), loans):
             if all(launchers[i].accepted == ballot and i not in members + lenders for i in others):
                 raise AssertionError(f"{members} run beside {others}")
-        if any(news(rule, launchers, chosen, [launchers[i] for i in lenders]) < ran
+        if any(not has_heard(rule, state, members, lenders) or
+               news(rule, launchers, chosen, [launchers[i] for i in lenders]) < ran
                for lenders in loans):
             raise AssertionError(f"{members} have not heard of attempt {ran}")
         if len(plans) == most_plans:
@@ -211,7 +228,9 @@ def check():
     """The rule is safe, and the search finds fault with each of the others."""
     for size in ((2, 0, 1, 3, 1), (2, 1, 1, 2, 1), (2, 0, 2, 2, 1)):
         assert search(*size)[1] == 0, size
-    for rule in set(RULES) - {"roll"}:
+    for size in ((2, 0, 1, 3, 1), (2, 1, 1, 2, 1)):
+        assert search(*size, "members")[1] == 0, size
+    for rule in set(RULES) - {"roll", "members"}:
         size = (2, 0, 2, 2, 1) if rule in ("hearsay", "trusting") else (2, 0, 1, 3, 1)
         assert search(*size, rule)[1] > 0, rule
 

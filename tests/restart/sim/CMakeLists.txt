@@ -129,8 +129,8 @@ plant_in_launcher(unformed_attempts_count "P8: a job that could" agreement_runni
                   "reaping.have_joined || !reaping.saw_silence" "true" --theme data)
 plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
                   "each->launcher >= places" "false")
-plant_in_launcher(a_met_job_is_forgotten "P8: began afresh|finished" agreement_runs.cpp
-                  "self_.heard_of_run = peer.run" "self_.heard_of_run = 0")
+plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" agreement_runs.cpp
+                  "self_.heard_of_run = peer.run" "self_.heard_of_run = 0" --seek "P8: began afresh")
 plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
                   "each->stored.id < base.id" "each->stored.id > base.id")
 plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp

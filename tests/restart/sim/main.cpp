@@ -27,9 +27,12 @@ int main(int argc, char** argv) {
   app.add_flag("--disks", has_disks, "Give machines local disks, and some jobs a folder");
   app.add_option("--seed", first, "The first schedule");
   app.add_option("--count", count, "How many schedules");
+  std::string sought;
+  app.add_option("--seek", sought, "Go on past violations that do not begin with this");
   app.add_flag("--trace", traces, "Print every fault and change of phase");
   CLI11_PARSE(app, argc, argv);
 
+  bool has_failed = false;
   long successes = 0;
   long faults = 0;
   long attempts = 0;
@@ -45,9 +48,11 @@ int main(int argc, char** argv) {
       fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{}{} --trace)\n",
                  violation.what(), theme, seed, has_followers ? " --followers" : "",
                  has_shutdowns ? " --shutdowns" : "", has_disks ? " --disks" : "");
-      return 1;
+      if (std::string_view(violation.what()).starts_with(sought)) return 1;
+      has_failed = true;
     }
   }
+  if (has_failed) return 1;
   fmt::print("{} schedules, {} faults, {} attempts, {} jobs finished, no violation\n", count,
              faults, attempts, successes);
   return 0;
