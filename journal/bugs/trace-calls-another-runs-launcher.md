@@ -4,6 +4,6 @@
 
 **Cause.** Whoever answered at [a recalled address](trace-joins-job-of-another-rendezvous.md) counted as a launcher of this rendezvous.
 
-**Fix.** Such a call names the process that it is for.
+**Fix.** Such a call names [the run that it is for](trace-misses-restarted-launcher.md).
 
 **Test.** `restart.traces.AllKilled`.

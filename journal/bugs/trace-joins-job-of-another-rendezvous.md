@@ -6,7 +6,7 @@
 
 **Cause.** Whoever answered at a recalled address counted as a launcher of this rendezvous.
 
-**Fix.** Such a call names the process that it is for. With any other, both sides hang up before they compare run ids. Recalled addresses are not passed on.
+**Fix.** Such a call names [the run that it is for](trace-misses-restarted-launcher.md). With any other, both sides hang up before they compare run ids. Recalled addresses are not passed on.
 
 **Cost.** None.
 

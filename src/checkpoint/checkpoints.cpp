@@ -304,6 +304,8 @@ std::optional<Offer> Checkpoints::agree_on_offer() {
   if (holder_.has_lost_checkpoint())
     loss_ = "the last checkpoint is lost with the launchers that held it";
   if (disk_) offer = disk_->load();
+  if (!offer && holder_.has_lost_checkpoint())
+    holder_.note_refusal("finds no checkpoint, though its job has had one");
   if (!offer && !loss_.empty()) give_up();
   if (disk_ && registration_.name().empty()) {
     // The first checkpoint, which would fail for the same reason, may be hours away.

@@ -79,7 +79,7 @@ std::optional<RunId> run_id_from_environment() {
 
 std::string encode(const Badge& badge) {
   return pack({badge.run.text, std::to_string(badge.launcher),
-               std::to_string(static_cast<int>(badge.stage)), std::to_string(badge.incarnation),
+               std::to_string(static_cast<int>(badge.stage)), std::to_string(badge.serial),
                std::to_string(badge.seeks)});
 }
 

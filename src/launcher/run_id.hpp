@@ -34,8 +34,8 @@ struct Badge {
   RunId run;
   int launcher = 0;
   Stage stage = Stage::forming;
-  std::uint64_t incarnation = 0;
-  std::uint64_t seeks = 0;  ///< The only incarnation that this call is for, or 0 for any.
+  std::uint64_t serial = 0;  ///< Of the run that it is in or has met, or 0. No two runs share one.
+  std::uint64_t seeks = 0;   ///< The only serial that this call is for, or 0 for any.
 
   /// Whether its machine has left `own` behind. A closed run proves nothing, since the same loop
   /// may be about to begin again from its first count.

@@ -6,7 +6,7 @@ import shutil
 import socket
 import subprocess
 
-from harness import LANDFALL
+from harness import LANDFALL, wait_for
 from machines import ip, main_in_a_sandbox
 from test_returns import SAVER, ReturnsTest
 
@@ -43,13 +43,25 @@ class AllKilled(ReturnsTest):
         self.kill(1)
         self.assertNotRegex(self.text, "run.[12]")
 
-    def test_do_not_bind_a_container_with_its_own_shared_memory(self):
-        self.start_job(words=1000)
+    def restart_containers(self):
         self.crash(0, 1)
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
         if os.statvfs("/dev/shm").f_fsid == 0:
             self.skipTest("before Linux 5.13, a tmpfs has no id")
-        self.begin_afresh()
+
+    def test_nor_in_restarted_containers(self):
+        self.start_job(words=1000)
+        self.restart_containers()
+        self.boot_all(*self.line)
+        wait_for(lambda: "give all a new --run-id" in self.text or
+                 self.text.count("restored nothing") > self.NODES, "advice, or a fresh start")
+        self.kill_all(0, 1)
+        self.assertEqual(self.text.count("restored nothing"), self.NODES, self.text)
+
+    def test_let_another_container_go_by_its_folder(self):
+        self.start_job(words=1000, options="--checkpoint-dir saved")
+        self.restart_containers()
+        self.begin_afresh("--checkpoint-dir other")
 
     def test_leave_another_run_id_free(self):
         self.start_job(words=1000)
@@ -63,6 +75,18 @@ class AllKilled(ReturnsTest):
         self.boot_all(*self.line)
         self.all_fail("job failed")
         self.assertIn("none has reached", self.text)
+        self.assertNotIn("restart 1", self.text)
+
+    def test_a_vote_that_is_removed_alone_stays_removed(self):
+        self.start_job(words=1000)
+        trace, vote = self.notes(self.PORT, "/dev/shm", 1)
+        wait_for(lambda: vote.read_bytes() in [note.read_bytes() for note in
+                                               self.notes(self.PORT, "/var/tmp", 1)], "its copy")
+        self.kill(1)
+        vote.unlink()
+        self.boot(1, *self.line)
+        self.await_text("start it again with --predecessor-is-dead")
+        self.kill_all(0, 1)
 
 
 class Crashes(ReturnsTest):
@@ -132,6 +156,15 @@ class ScriptsFolders(ReturnsTest):
         self.boot_all(*self.LINE)
         self.all_restore()
 
+    def test_a_launcher_that_returns_without_the_option_is_kept_out(self):
+        self.NODES, self.SPARES = 2, 0
+        self.start_job(words=1000, options="--checkpoint-dir saved")
+        self.kill(1)
+        self.boot(1, "--max-restarts 2", *self.line[1:])
+        self.fails(self.launchers.pop(1), "this one has none")
+        self.boot(1, *self.line)
+        self.all_restore()
+
 
 class EarlierSuspensions(ReturnsTest):
     def test_put_off_no_deadline(self):
@@ -160,6 +193,25 @@ class LostHosts(ReturnsTest):
             launcher.finish()
         for launcher in self.launchers.values():
             self.assertIn("restored 1 whole", self.succeeds(launcher))
+
+    def test_nor_if_the_launcher_that_it_knew_has_a_successor(self):
+        self.NODES, self.SPARES = 2, 1
+        line = ("--max-restarts 2", SAVER, "restore",
+                "save=1#0", "say=ready", "await_error#0", "await_error#1")
+        self.boot_all(*line)
+        self.await_text("ready", 2)
+        wait_for(lambda: any(b"10.20.30.2" in note.read_bytes()
+                             for note in self.notes(self.PORT, "/dev/shm", 2)), "its trace")
+        self.kill_all(2, 1)
+        self.boot(1, *line)
+        self.await_text("ready", 4)
+        self.kill(0)
+        ip(f"-n {self.name(2)} address flush dev wire")
+        ip(f"-n {self.name(2)} address add 10.20.30.9/24 dev wire")
+        self.boot(2, *line)
+        for launcher in self.launchers.values():
+            launcher.finish()
+        self.assertIn("restored 1 whole", self.succeeds(self.launchers[2]))
 
 
 if __name__ == "__main__":

@@ -166,7 +166,10 @@ void Switchboard::listen(const TcpEndpoint& endpoint, int node, int expected_cal
 
 void Switchboard::show_vacancy(bool has_vacancy) { state_->has_vacancy = has_vacancy; }
 
-void Switchboard::show_stage(Badge::Stage stage) { state_->gate->own.stage = stage; }
+void Switchboard::show_stage(Badge::Stage stage, std::uint64_t serial) {
+  state_->gate->own.stage = stage;
+  state_->gate->own.serial = serial;
+}
 
 std::vector<Badge> Switchboard::take_outsiders() {
   return std::exchange(state_->gate->outsiders, {});

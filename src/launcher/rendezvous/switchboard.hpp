@@ -28,7 +28,7 @@ class Switchboard {
   /// A launcher of this run has gone. A caller with another token may then be its machine's next
   /// one, and is told to try again: to fail would put that machine's loop ahead of the others.
   void show_vacancy(bool has_vacancy);
-  void show_stage(Badge::Stage stage);
+  void show_stage(Badge::Stage stage, std::uint64_t serial = 0);
   void stop_listening();
   /// The callers who have been authenticated since the last time.
   std::vector<TlsConnection> take_callers();

@@ -253,8 +253,8 @@ class TlsConnection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void check_badge(const Badge& other) {
-    if ((seeks != 0 && seeks != other.incarnation) ||
-        (other.seeks != 0 && other.seeks != gate_->own.incarnation))
+    if ((seeks != 0 && seeks != other.serial) ||
+        (other.seeks != 0 && other.seeks != gate_->own.serial))
       return end(asio::error::operation_aborted);
     if (gate_->admits(other)) {
       authenticated = true;

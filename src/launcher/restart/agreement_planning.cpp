@@ -86,6 +86,7 @@ void AttemptAgreement::wait_as_idle() {
   }
   std::ranges::sort(
       idle, {}, [](const Status* each) { return std::pair(each->launcher, ~each->incarnation); });
+  self_.outlook.members_are_dead = are_all_members_dead(idle);
   if (job_runs || others_are_ending || hears_a_leaver()) hold_wait();
   if (self_.interrupted || job_has_failed_) {
     // A spare has nothing to say about how the last attempt ends.
@@ -245,6 +246,22 @@ void AttemptAgreement::try_to_plan(const Launchers& idle, bool others_are_busy) 
   if (is_surveyed && awake_ >= *plannable_since_ + settling + turns) propose(std::move(plan), idle);
 }
 
+/// As in Outlook.
+bool AttemptAgreement::are_all_members_dead(const Launchers& idle) const {
+  const Launchers successors = list_successors(idle, rules_.places);
+  if (successors.empty()) return false;
+  const Vote& last = successors.front()->vote;
+  std::set<int> dead;
+  for (const Status* each : successors) dead.insert(each->launcher);
+  for (const auto& [id, peer] : roster_.all()) {
+    const Vote& vote = peer.status.vote;
+    const Peer& heir = roster_[peer.status.will.heir];
+    if (heir.status.incarnation != 0 && !heir.is_present && !heir.has_exited()) return false;
+    if (peer.has_exited() && vote.run == last.run && vote.ran == last.ran) dead.insert(id.launcher);
+  }
+  return std::ssize(dead) >= rules_.places;
+}
+
 /// The job may go on from its disk. Or its script may skip the Job, if that had finished.
 void AttemptAgreement::do_without_memory(Prospect& loss, const Launchers& idle) {
   if (!has_disk(idle) && !choose_base(idle).sequel.is_passed) return;
@@ -262,6 +279,16 @@ void AttemptAgreement::do_without_memory(Prospect& loss, const Launchers& idle) 
       });
   Prospect without = plan_without_memory(loss, idle, rules_.places, rules_.spares, last_members_);
   if (!has_disk(idle) && without.plan && waited < rules_.patience && may_return) return hold_wait();
+  // Where only successors speak for the last attempt, no piece is known to be lost.
+  const bool may_be_held =
+      !list_successors(idle, rules_.places).empty() &&
+      std::ranges::none_of(idle, [](const Status* each) { return each->outlook.members_are_dead; });
+  if (without.plan && waited < rules_.patience && may_be_held) {
+    self_.outlook.advice =
+        "a launcher that may hold the checkpoint in memory is not heard. If it stays away, the job "
+        "goes back to the disk";
+    return hold_wait();
+  }
   loss = std::move(without);
   self_.outlook.advice = loss.advice;
 }

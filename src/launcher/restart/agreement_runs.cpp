@@ -22,6 +22,12 @@ Badge::Stage AttemptAgreement::stage() const {
 }
 
 bool AttemptAgreement::may_have_successor() const {
+  int cancelled = 0;
+  for (int launcher = 0; leaves_with_all_ && launcher < launchers(); ++launcher) {
+    const Status& status = roster_.best(launcher).status;
+    if (status.run == self_.run && is_final(status.phase) && status.trace.has_ended()) ++cancelled;
+  }
+  if (cancelled == launchers()) return false;
   if (self_.phase != LauncherPhase::failed || !self_.interrupted) return !has_outcome(self_.phase);
   // An interrupt ends the job only for those that have heard of it.
   return std::ranges::any_of(last_members_, [&](const Member& each) {
@@ -98,6 +104,16 @@ bool AttemptAgreement::gives_way() const {
   return false;
 }
 
+bool AttemptAgreement::lacks_the_disk() const {
+  if (self_.run != 0 || rules_.has_disk) return false;
+  // Unless that run may restart, this launcher may be early for the next one.
+  return std::ranges::any_of(roster_.all(), [](const auto& each) {
+    const Status& status = each.second.status;
+    return each.second.is_present && status.all_have_disk && status.phase < LauncherPhase::done &&
+           !status.is_leaving && status.vote.ran != 0 && status.vote.ran == status.newest_ballot;
+  });
+}
+
 void AttemptAgreement::join_run(std::uint64_t run, const std::shared_ptr<const Roll>& roll) {
   if (std::exchange(self_.run, run) != run || roll->version() > self_.roll->version()) {
     self_.roll = roll;
@@ -154,7 +170,7 @@ void AttemptAgreement::remember_run(const Status& peer) {
 
 /// A spare, or a launcher that has been replaced, gives up only for itself.
 void AttemptAgreement::note_quitter(const Status& peer) {
-  const std::uint64_t run = self_.run != 0 ? self_.run : self_.heard_of_run;
+  const std::uint64_t run = self_.known_run();
   if (self_.phase != LauncherPhase::idle || !peer.has_given_up() || peer.run != run) return;
   std::uint32_t newest = std::max(self_.newest_ballot, peer.newest_ballot);
   for (const auto& [id, each] : roster_.all()) {

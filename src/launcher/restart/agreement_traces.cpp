@@ -49,6 +49,15 @@ void AttemptAgreement::hear_trace(const RunTrace& other) {
   trace.has_folder |= other.has_folder;
 }
 
+/// They refuse at once, so this may be the first word of theirs that a spare gets.
+void AttemptAgreement::follow_refusal(const Status& peer) {
+  if (self_.run == 0 && self_.phase == LauncherPhase::idle && !knows_of_a_run() &&
+      self_.trace.run != 0 && peer.trace.run == self_.trace.run && peer.cause.starts_with(kLostRun))
+    leave_with({peer.cause});
+}
+
+bool AttemptAgreement::has_refused_lost_run() const { return self_.cause.starts_with(kLostRun); }
+
 void AttemptAgreement::keep_trace() {
   // Ranks that are running need no disk.
   if (self_.is_recorded() || progress_ != RankProgress::forming ||
@@ -58,6 +67,7 @@ void AttemptAgreement::keep_trace() {
   if (self_.run == 0) return;
   if (trace.run != self_.run) trace = {self_.run};
   trace.ballot = std::max(trace.ballot, self_.newest_ballot);
+  saw_first_attempt_ |= self_.newest_ballot == 1;
   note_stored(self_.history.stored);
   if (!is_final(self_.phase)) return;
   // One that was left out of an attempt gives up only for itself.
@@ -71,13 +81,13 @@ void AttemptAgreement::keep_trace() {
 /// Machines that have missed the end of the run learn of it from those that the next run meets.
 bool AttemptAgreement::leaves_trace() const {
   const RunTrace& trace = self_.trace;
-  if (self_.run == 0) return !self_.cause.starts_with(kLostRun);
+  if (self_.run == 0) return !has_refused_lost_run();
   if (!trace.has_ended()) return true;
   const auto may_have_missed_it = [](const auto& each) {
     return !each.second.is_present && !each.second.status.trace.has_ended();
   };
   return !trace.names.empty() &&
-         (trace.ballot > 1 || std::ranges::any_of(roster_.all(), may_have_missed_it));
+         (!saw_first_attempt_ || std::ranges::any_of(roster_.all(), may_have_missed_it));
 }
 
 /// Without a checkpoint that says so, only traces can tell.

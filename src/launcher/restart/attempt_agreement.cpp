@@ -26,6 +26,7 @@ AttemptAgreement::AttemptAgreement(const AttemptRules& rules, const Credentials&
   self_.vote = credentials.inherited;
   self_.vouches = credentials.vouches;
   self_.trace = credentials.trace;
+  self_.all_have_disk = rules.has_disk;
 }
 
 int AttemptAgreement::place_of(const LauncherId& id) const {
@@ -96,6 +97,7 @@ void AttemptAgreement::receive(Status status) {
   if (news.run == self_.run) {
     if (news.run != 0) join_run(news.run, news.roll);
     self_.input = std::max(self_.input, news.input);
+    self_.all_have_disk &= news.all_have_disk;
     if (const LauncherId& heir = news.will.heir;
         heir.incarnation != 0 && !roster_[heir].has_exited())
       holders_[heir.incarnation] = self_.newest_ballot;
@@ -105,6 +107,7 @@ void AttemptAgreement::receive(Status status) {
   }
   if (knew_it) note_quitter(news);
   heed_ending(news, knew_it);
+  follow_refusal(news);
 }
 
 /// Those that a newcomer proves dead, or vouches for, hold no checkpoint.

@@ -157,12 +157,16 @@ class AttemptAgreement {
   bool may_have_successor() const;
   /// Once it is over: whether a later launcher with this run id may need status().trace.
   bool leaves_trace() const;
+  /// Whether it has left so that a run with a checkpoint would not begin afresh.
+  bool has_refused_lost_run() const;
   /// Whether attempts have waited too long for the vote to be recorded.
   bool has_hung_disk() const;
   /// What launchers with other run ids are told of this run.
   Badge::Stage stage() const;
   /// Whether this launcher has no part in the run, and should leave its node rank to a twin.
   bool gives_way() const;
+  /// Whether it has returned without the --checkpoint-dir that all launchers of its run were given.
+  bool lacks_the_disk() const;
   const Wanted& wanted() const { return roster_.wanted(); }
   /// Whether an abridged status is all that this launcher needs.
   bool is_follower(const LauncherId& id) const;
@@ -244,6 +248,7 @@ class AttemptAgreement {
   void recall_vote();
   void catch_up();
   void try_to_plan(const Launchers& idle, bool others_are_busy);
+  bool are_all_members_dead(const Launchers& idle) const;
   void do_without_memory(Prospect& loss, const Launchers& idle);
   bool may_yet_improve(const AttemptPlan& plan, const Launchers& idle) const;
   std::vector<int> unmet_spares() const;
@@ -286,6 +291,7 @@ class AttemptAgreement {
   Voters list_proxies() const;
 
   void hear_trace(const RunTrace& other);
+  void follow_refusal(const Status& peer);
   void keep_trace();
   void await_records();
   bool has_disk(const Launchers& idle) const;
@@ -327,6 +333,7 @@ class AttemptAgreement {
   bool has_stopped_to_move_ = false;  ///< In the attempt of the history.
   bool may_rerun_ = false;
   bool leaves_with_all_ = false;
+  bool saw_first_attempt_ = false;  ///< Otherwise it may not know of launchers that were lost.
   bool is_input_repeatable_ = true;
   bool was_cut_ = false;  ///< In this wait, holders have been missing or the data network down.
   bool have_ranks_started_ = false;  ///< Here, in the attempt of the history.

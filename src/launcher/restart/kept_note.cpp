@@ -97,7 +97,8 @@ KeptNote::KeptNote(const std::string& name)
   if (!synced_.empty()) ::fsync(on_disk_.fd->get());
   text_ = read_all(in_memory_.fd).second;
   is_from_disk_ = text_.empty();
-  if (is_from_disk_ && !is_of_another_container(origin)) write(synced_);
+  is_from_container_ = is_from_disk_ && is_of_another_container(origin);
+  if (is_from_disk_) text_ = synced_;
 }
 
 KeptNote::~KeptNote() {
@@ -111,7 +112,7 @@ KeptNote::~KeptNote() {
 }
 
 void KeptNote::write(std::string text) {
-  if (text == text_) return;
+  if (std::exchange(is_written_, true) && text == text_) return;
   text_ = std::move(text);
   if (in_memory_.fd && !overwrite(*in_memory_.fd, text_)) in_memory_.remove();
 }

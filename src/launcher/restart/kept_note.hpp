@@ -27,6 +27,8 @@ class KeptNote {
   const std::string& text() const { return text_; }
   /// Whether that came from the disk, which may be a copy of another machine's.
   bool is_from_disk() const { return is_from_disk_; }
+  /// Whether it was also written in this boot, beside another /dev/shm.
+  bool is_from_container() const { return is_from_container_; }
   void write(std::string text);
   /// Never waits, and is called again until the disk has the text.
   void copy_to_disk();
@@ -52,6 +54,8 @@ class KeptNote {
   std::string syncing_;
   std::future<bool> sync_;
   bool is_from_disk_ = false;
+  bool is_from_container_ = false;
+  bool is_written_ = false;  ///< Until then, a text from the disk stays out of shared memory.
 };
 
 }  // namespace landfall

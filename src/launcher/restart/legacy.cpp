@@ -71,8 +71,9 @@ Legacy::Legacy(const Meeting& meeting, int launcher, Time now)
       token_(hash_text(meeting.token)),
       directory_(trace().run == 0 ? "" : trace_.text().substr(trace_.text().find('\n') + 1)),
       next_look_(now + kLookPeriod) {
-  // The next launcher would find a refused copy in /dev/shm, and trust it.
-  if (vote().run == 0) vote_.write("");
+  // A container may be a new job's. A folder tells which, and otherwise only the user can.
+  trace_.write(trace_.is_from_container() && trace().has_folder ? "" : trace_.text());
+  vote_.write(vote_.is_from_container() || vote().run == 0 ? "" : vote_.text());
 }
 
 Vote Legacy::vote() const {
@@ -126,7 +127,7 @@ void Legacy::advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_st
     if (status.run != 0) {
       directory_ = mesh.directory();
     } else if (status.heard_of_run == 0 && !status.trace.has_ended()) {
-      mesh.recall(directory_);
+      mesh.recall(directory_, status.trace.run);
     }
   }
   keep(status.trace);

@@ -71,8 +71,7 @@ Mesh::Mesh(Party party, std::uint64_t incarnation, Meeting meeting, EventLoop& l
       own_{party_.node, incarnation},
       meeting_(std::move(meeting)),
       loop_(loop),
-      switchboard_(loop, meeting_.token,
-                   {.run = meeting_.run, .launcher = party_.node, .incarnation = incarnation}) {
+      switchboard_(loop, meeting_.token, {.run = meeting_.run, .launcher = party_.node}) {
   switchboard_.listen(listening_endpoint(meeting_.endpoint, party_.node), party_.node, party_.nodes,
                       meeting_.detours);
 }
@@ -337,7 +336,7 @@ void Mesh::keep_calling(const LauncherId& id, Line& line, bool is_urgent, Time n
     dialer.is_on_detour = host != host_of(id);
     const bool is_recalled = addresses_.contains(id) && addresses_.at(id).is_recalled;
     dialer.call = switchboard_.call(address_of(meeting_.endpoint, host, id.launcher),
-                                    is_recalled ? id.incarnation : 0);
+                                    is_recalled ? recalled_run_ : 0);
     const Duration longest = is_urgent ? kLongestPause : kUnhurriedPause;
     dialer.pause = std::clamp(2 * dialer.pause, kShortestPause, longest);
     const Duration probing = is_urgent ? kProbingPeriod : kUnhurriedPause;

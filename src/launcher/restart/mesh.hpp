@@ -37,7 +37,9 @@ class Mesh {
 
   /// While the run may be ending, a caller that does not fit may be early for the next one.
   void set_may_be_ending(bool may_be_ending) { may_be_ending_ = may_be_ending; }
-  void show_stage(Badge::Stage stage) { switchboard_.show_stage(stage); }
+  void show_stage(Badge::Stage stage, std::uint64_t serial) {
+    switchboard_.show_stage(stage, serial);
+  }
   News receive(Time now);
   /// Makes the calls that are due, and ends the lines that neither side has wanted for a while.
   void connect(const Wanted& wanted, Time now);
@@ -54,7 +56,7 @@ class Mesh {
   /// Where the launchers that it knows are, for a successor's recall().
   std::string directory() const;
   /// Without launcher 0, a launcher at a new address has no other way to meet the rest.
-  void recall(const std::string& directory);
+  void recall(const std::string& directory, std::uint64_t run);
 
   std::size_t lines() const { return lines_.size(); }
   /// The address that last led to it, and then its detours. Empty if none is known.
@@ -137,6 +139,7 @@ class Mesh {
   std::map<LauncherId, Line> lines_;
   Dialer by_name_;
   std::uint64_t calls_ = 0;
+  std::uint64_t recalled_run_ = 0;
   std::list<Caller> callers_;
   Fields unspread_;  ///< The entries of those that have called since the last spreading.
   Time next_spreading_;

@@ -46,7 +46,8 @@ std::string Mesh::directory() const {
   return pack(directory);
 }
 
-void Mesh::recall(const std::string& directory) try {
+void Mesh::recall(const std::string& directory, std::uint64_t run) try {
+  recalled_run_ = run;
   learn_addresses(unpack(directory), IpAddress::loopback(), true);
 } catch (const Error&) {
   // A crash has torn it.

@@ -45,6 +45,10 @@ void tell_of_failure(const AttemptAgreement& agreement, const AttemptRules& rule
              heir.incarnation == 0 || !status.will.is_settled || status.holdings.empty()
                  ? ""
                  : fmt::format(", and launcher {} has taken over its checkpoint", heir.launcher));
+  } else if (agreement.has_refused_lost_run()) {
+    log_line(
+        "job failed: {}. The next start begins afresh. To keep checkpoints, use --checkpoint-dir",
+        status.cause);
   } else if (status.is_in_doubt) {
     log_line("the job's outcome is unknown here: {}", status.cause);
   } else if (!trouble.empty() && status.run == 0 && interrupt == 0) {

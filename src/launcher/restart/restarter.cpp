@@ -110,7 +110,8 @@ class Restarter {
 
   int run() {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
-    if (mesh_ && phase() == LauncherPhase::succeeded) take_leave();
+    if (mesh_ && (phase() == LauncherPhase::succeeded || agreement_.has_refused_lost_run()))
+      take_leave();
     if (legacy_) legacy_->close(agreement_);
     legacy_.reset();  // Before the port is free for a successor.
     if (mesh_) mesh_->finish();
@@ -200,7 +201,7 @@ class Restarter {
     if (agreement_.status().run != 0 && phase() == LauncherPhase::idle && ::getpgrp() != ::getpid())
       ::setpgid(0, 0);
     if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
-    if (mesh_) mesh_->show_stage(agreement_.stage());
+    if (mesh_) mesh_->show_stage(agreement_.stage(), agreement_.status().known_run());
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_)
       announce(mesh_->listeners(), std::exchange(announced_roll_, status->roll) != status->roll);
@@ -284,6 +285,11 @@ class Restarter {
       throw Error(Code::startup,
                   fmt::format("job failed: another launcher has already joined with --node-rank {}",
                               agreement_.status().launcher));
+    }
+    if (agreement_.lacks_the_disk()) {
+      throw Error(Code::startup,
+                  "the launchers of this run have --checkpoint-dir, and this one has none. Start "
+                  "it again with that option");
     }
     for (const Badge& outsider : news.outsiders) agreement_.note_outsider(outsider);
     announce(news.reached, true);

@@ -34,15 +34,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, addresses, port, kind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, allows_move, oldest_ranks,
                                    is_outvoted, members_know, is_on_hold, awaits_other_run,
-                                   awaits_record, is_outage, advice, last_words, targets, survey)
+                                   awaits_record, members_are_dead, is_outage, advice, last_words,
+                                   targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, is_stranded, offers,
                                    all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_stalled, is_in_doubt, has_lost_name, vote, recorded, trace,
-                                   proxies, vouches, will, history, inherited_histories, input,
-                                   holdings, heard, unreachable, doubtful, data_addresses,
-                                   data_port, cause, newcomers, surveys, outlook)
+                                   is_stalled, is_in_doubt, has_lost_name, all_have_disk, vote,
+                                   recorded, trace, proxies, vouches, will, history,
+                                   inherited_histories, input, holdings, heard, unreachable,
+                                   doubtful, data_addresses, data_port, cause, newcomers, surveys,
+                                   outlook)
 
 namespace {
 

@@ -248,6 +248,7 @@ struct Outlook {
   bool is_on_hold = false;        ///< This time does not count towards giving up.
   bool awaits_other_run = false;  ///< The same, for launchers that have joined no run.
   bool awaits_record = false;     ///< One that has accepted its plan is writing that to its disk.
+  bool members_are_dead = false;  ///< So is each heir of theirs that it does not hear.
   bool is_outage = false;
   std::string advice;
   LastWords last_words;  ///< For when the wait ends. Empty if nothing is in the way of a plan.
@@ -299,6 +300,7 @@ struct Status {
   bool is_stalled = false;     ///< Its ranks have finished no step for --step-timeout.
   bool is_in_doubt = false;    ///< It has left a job that may have succeeded.
   bool has_lost_name = false;  ///< It is launcher 0, and the rendezvous name points elsewhere now.
+  bool all_have_disk = false;  ///< It has --checkpoint-dir, as all had that it has met in its run.
   Vote vote;
   Vote
       recorded;  ///< The oldest state of that vote that a successor may find after a crash, if any.
@@ -329,6 +331,7 @@ struct Status {
   Outlook outlook;
 
   LauncherId id() const { return {launcher, incarnation}; }
+  std::uint64_t known_run() const { return run != 0 ? run : heard_of_run; }
   bool hears(std::uint64_t other) const { return std::ranges::binary_search(heard, other); }
   bool is_well() const {
     return phase == LauncherPhase::running ||

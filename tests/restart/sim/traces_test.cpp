@@ -81,6 +81,64 @@ TEST(Traces, OutlastASuccessorThatHasMetNobody) {
   EXPECT_TRUE(has_refused(job));
 }
 
+TEST(Traces, EndOnASpareThatHearsOnlyTheLastWords) {
+  Job job = job_with_a_checkpoint(2, 1);
+  for (const int rank : {0, 1, 2}) job.kill(rank);
+  for (const int rank : {0, 1, 2}) job.boot_successor(rank);
+  job.is_lost = [](const Status& news, int to) { return to == 5 && !is_final(news.phase); };
+  job.run_for(1s);
+  for (const int index : {3, 4, 5}) EXPECT_FALSE(job.launchers[index].leaves_trace()) << index;
+}
+
+TEST(Traces, GoAfterARestartThatLostNoLauncher) {
+  Job job = job_with_a_checkpoint(2, 1);
+  for (const int rank : {0, 1}) fail_pair(job, rank);
+  job.run_for(10s);
+  for (const int rank : {0, 1}) job.launchers[rank].note_reaped({});
+  job.run_for(1s);
+  ASSERT_EQ(job.phase(2), LauncherPhase::succeeded);
+  EXPECT_TRUE(std::ranges::none_of(job.launchers, &AttemptAgreement::leaves_trace));
+}
+
+TEST(Records, GoOnlyIfAllLaunchersAreCancelled) {
+  for (const int cancelled : {2, 3}) {
+    Job job = job_with_a_checkpoint(2, 1);
+    job.paused = cancelled;
+    for (int rank = 0; rank < cancelled; ++rank) job.launchers[rank].note_shutdown();
+    for (const int rank : {0, 1}) fail_pair(job, rank);
+    job.run_for(30s);
+    ASSERT_TRUE(job.launchers[0].is_over());
+    EXPECT_EQ(job.launchers[0].may_have_successor(), cancelled == 2);
+  }
+}
+
+Job job_with_a_successor_and_a_paused_holder() {
+  Job job = job_with_a_checkpoint(2, 1);
+  job.launchers[0].note_stored({.id = {1, 1}, .has_folder = true});
+  job.run_for(1s);
+  job.paused = 1;
+  job.kill(0);
+  job.boot_successor(0);
+  job.run_for(job.rules.patience - 10s);
+  return job;
+}
+
+TEST(Successors, WaitForAHolderBeforeTheyGoBackToTheDisk) {
+  Job job = job_with_a_successor_and_a_paused_holder();
+  EXPECT_NE(job.launchers[3].advice(), "");
+  job.paused = -1;
+  fail_pair(job, 1);
+  job.run_for(10s);
+  ASSERT_EQ(job.phase(1), LauncherPhase::running);
+  EXPECT_EQ(job.launchers[1].plan().base.step, kSaved.step);
+}
+
+TEST(Successors, GoBackToTheDiskIfTheHolderStaysAway) {
+  Job job = job_with_a_successor_and_a_paused_holder();
+  job.run_for(20s);
+  EXPECT_EQ(job.phase(3), LauncherPhase::running);
+}
+
 TEST(Records, OfEachVoteAreAwaitedByThePlanAndByItsRanks) {
   Job job(5, false, 2, 0);
   AttemptAgreement& slow = job.launchers[1];
