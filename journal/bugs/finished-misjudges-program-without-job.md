@@ -6,8 +6,8 @@
 
 **Cause.** The launcher answered for the rank's last job, whichever program had formed it.
 
-**Fix.** If the rank has formed no job since it last asked, the answer is no after a signal or a failure. Otherwise a rank that has never formed one gets yes.
+**Fix.** If the rank has formed no job since it last asked, the answer is no after a signal or a failure. Otherwise it is yes [if the rank has finalized MPI](failure-before-join-counts-as-finished.md).
 
 **Cost.** A script that asks twice about one program gets no the second time, if a signal has come.
 
-**Test.** `restart.ends.Scripts`.
+**Test.** `restart.ends.Scripts` and `restart.mpi_endings.LateFinalize`.

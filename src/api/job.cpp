@@ -103,7 +103,7 @@ Job::~Job() {
 }
 
 void Job::leave() {
-  if (session_->status().ending.load() == NodeStatus::Ending::left) return;
+  if (session_->has_left() || session_->status().ending.load() == NodeStatus::Ending::left) return;
   {
     Session::Call call(*session_);
     const DeadlockDetector::Wait wait(*world_.state_->detector(), call,
@@ -116,6 +116,7 @@ void Job::leave() {
     session_->queues().state.compare_exchange_strong(running, RankState::leaving);
   }
   try {
+    if (session_->registration->has_launcher()) watch_exit_status();
     const RunEnd end = agree_on_end(*world_.state_, *session_->registration);
     if (session_->checkpoints) session_->checkpoints->end(end == RunEnd::finished);
     // A vote counts even if its rank has died since. This one shows that all have outlived the

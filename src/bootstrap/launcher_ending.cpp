@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/clock.hpp"
+#include "base/waiting.hpp"
 #include "bootstrap/answer_board.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
@@ -19,6 +21,25 @@ std::string pack_request(const char* kind, Fields arguments) {
 void tell_launcher(const char* kind, Fields arguments) {
   if (const auto link = find_link())
     send_patiently(link->socket, pack_request(kind, std::move(arguments)), -1);
+}
+
+Fields ask_launcher(const char* kind, Duration patience, const std::function<void()>& check) {
+  constexpr Duration kTick = std::chrono::milliseconds(50);
+  const auto link = find_link();
+  std::array<int, 2> ends{};
+  if (!link || ::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) < 0) return {};
+  const Fd own(ends[0]);
+  send_patiently(link->socket, pack_request(kind, {}), Fd(ends[1]).get());
+  Fields answers;
+  for (Duration waited{}; waited < patience; waited += kTick) {
+    while (wait_readable(own, clock_now() + kTick)) {
+      auto packet = receive_packet(own.get());
+      if (!packet) return answers;
+      answers.push_back(std::move(packet->bytes));
+    }
+    if (check) check();
+  }
+  return answers;
 }
 
 void detail::count_in_exit_status(const Error& error) noexcept try {
@@ -53,17 +74,16 @@ bool has_last_program_finished() {
     throw Error(Code::invalid_argument,
                 "give the folder of the checkpoints, since `landfall run` has not started this");
   }
-  std::array<int, 2> ends{};
-  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
-  const Fd answers(ends[0]);
-  {
-    const Fd theirs(ends[1]);
-    send_patiently(open_link(*link).socket, pack_request(kHasFinishedRequest, {}), theirs.get());
-  }
-  char answer = 0;
-  if (TEMP_FAILURE_RETRY(::recv(answers.get(), &answer, 1, 0)) != 1)
+  open_link(*link);  // For its error.
+  const Fields answers = ask_launcher(kHasFinishedRequest, Duration::max());
+  if (answers.empty())
     throw Error(Code::startup, "`landfall run` did not say whether the program has finished");
-  return answer == '1';
+  if (answers[0] == "?") {
+    throw Error(Code::invalid_argument,
+                "cannot tell whether the program has finished, since it has neither joined a job "
+                "nor finalized MPI. Ask once after each program that does");
+  }
+  return answers[0] == "1";
 }
 
 }  // namespace landfall

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+
+#include "base/time.hpp"
 #include "bootstrap/fields.hpp"
 
 // What `landfall run` and its ranks tell each other about the end of a run.
@@ -9,13 +12,15 @@ namespace landfall {
 /// Fields: kind, rank, a RunEnd, 1 under LANDFALL_RERUN or else 0. All ranks of a Job have called
 /// leave, and agree on that end.
 inline constexpr const char* kJobEndsRequest = "job ends";
-/// Fields: kind, rank, and the root, name and id of a FinishedMark.
+/// Fields: kind, rank, an encoded FinishedMark.
 inline constexpr const char* kMarksRequest = "marks";
-/// Fields: kind, rank. Another Job uses the disk, so the marks so far stay whatever happens.
+/// Fields: kind, rank. Another Job uses the disk, so the marks so far stay whatever happens. A
+/// socket is attached, for those that the rank is to confirm.
 inline constexpr const char* kKeepsMarksRequest = "keeps marks";
-/// Fields: kind, rank. The process that made the mark exits with 0.
+/// Fields: kind, rank. The sender has called leave, and is at the end of exit(0).
 inline constexpr const char* kExitsWellRequest = "exits well";
-/// Fields: kind, rank. A socket is attached, for 1 if the rank's last program has finished, or 0.
+/// Fields: kind, rank. A socket is attached, for 1 if the rank's last program has finished, 0 if
+/// it has not, or ? if the launcher has not heard of it.
 inline constexpr const char* kHasFinishedRequest = "has finished";
 /// Fields: kind, rank, the error that has ended a Job with a Bootstrap of the program's own.
 inline constexpr const char* kOwnReportRequest = "own report";
@@ -28,6 +33,9 @@ inline constexpr const char* kEndsItselfRequest = "ends itself";
 std::string pack_request(const char* kind, Fields arguments);
 /// Does nothing unless this process is a rank of `landfall run`.
 void tell_launcher(const char* kind, Fields arguments = {});
+/// The same for a request with a socket. Gives what comes on that within `patience`. `check` is
+/// called during the wait, and may throw.
+Fields ask_launcher(const char* kind, Duration patience, const std::function<void()>& check = {});
 
 /// Whether `landfall run` has given this machine's ranks a signal to end.
 bool launcher_has_told_to_end();

@@ -337,9 +337,11 @@ void DiskCopies::end(bool is_finished) noexcept {
   if (std::exchange(has_ended_, true)) return;
   try {
     if (is_finished) {
-      watch_exit_status(registration_.id(),
-                        {registration_.checkpoint_dir(), registration_.name(), job_.rank()},
-                        disk::patience_of(settings_));
+      const bool lacks_ranks = registration_.has_launcher() && registration_.job().empty();
+      watch_exit_status(
+          registration_.id(),
+          {registration_.checkpoint_dir(), registration_.name(), {job_.rank()}, lacks_ranks},
+          disk::patience_of(settings_));
     }
     is_marked_finished_ = is_finished;
   } catch (const std::bad_alloc&) {

@@ -36,10 +36,11 @@ void handle_exit(int status, void* /*argument*/) noexcept try {
   if (status % 256 != 0) revoke_watched_marks();
   Watch& watch = the_watch();
   const std::scoped_lock lock(watch.mutex);
-  if (!watch.marks.empty()) {
+  if (status % 256 == 0) {
     ::fcloseall();  // It flushes as exit() is about to. A kill in that would cut the results short.
     tell_launcher(kExitsWellRequest);
   }
+  std::erase_if(watch.marks, [](const auto& each) { return each.second.awaits_launcher; });
   watch.kept.merge(watch.marks);
   disk::confirm(std::exchange(watch.kept, {}), watch.patience);
 } catch (const std::bad_alloc&) {
@@ -56,15 +57,21 @@ void handle_exit(int status, void* /*argument*/) noexcept try {
 
 }  // namespace
 
-void watch_exit_status(std::uint64_t id, const disk::FinishedMark& mark, Duration patience) {
+void watch_exit_status() {
   Watch& watch = the_watch();
   const std::scoped_lock lock(watch.mutex);
   if (watched_process.exchange(::getpid()) != ::getpid()) watch.marks = watch.kept = {};
+  if (is_past_destructors) handle_exit_last();
+}
+
+void watch_exit_status(std::uint64_t id, const disk::FinishedMark& mark, Duration patience) {
+  watch_exit_status();
+  Watch& watch = the_watch();
+  const std::scoped_lock lock(watch.mutex);
   watch.marks[id] = mark;
   watch.patience = patience;
   watch.has_gone_on = false;
-  if (is_past_destructors) handle_exit_last();
-  tell_launcher(kMarksRequest, {mark.root, mark.name, std::to_string(id)});
+  tell_launcher(kMarksRequest, {disk::encode_mark(id, mark)});
 }
 
 void note_next_job() {
@@ -74,7 +81,10 @@ void note_next_job() {
 }
 
 void keep_watched_marks(Duration patience, const std::function<void()>& check) {
-  tell_launcher(kKeepsMarksRequest);
+  disk::FinishedMarks of_earlier_programs;
+  for (const std::string& bytes : ask_launcher(kKeepsMarksRequest, patience, check))
+    disk::add_marks(of_earlier_programs, disk::decode_mark(bytes));
+  disk::confirm(of_earlier_programs, patience, check);
   if (::getpid() != watched_process) return;
   Watch& watch = the_watch();
   std::unique_lock lock(watch.mutex);

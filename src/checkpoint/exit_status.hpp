@@ -4,6 +4,9 @@
 
 namespace landfall {
 
+/// Tells `landfall run` if this process reaches the end of exit(0).
+void watch_exit_status();
+
 /// A program may leave its Job in good order and then fail. Its run has then not finished. So the
 /// last thing that it does in exit() is to confirm the mark or to revoke it.
 void watch_exit_status(std::uint64_t id, const disk::FinishedMark& mark, Duration patience);

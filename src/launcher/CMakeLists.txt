@@ -14,7 +14,7 @@ target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
 
 add_library(landfall_launcher STATIC
   gather_service.cpp keeper.cpp launch.cpp outcome.cpp process_table.cpp spawn.cpp
-  bulletins.cpp leftovers.cpp supervisor.cpp
+  bulletins.cpp leftovers.cpp programs.cpp supervisor.cpp
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
   rendezvous/detours.cpp rendezvous/switchboard.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
@@ -24,7 +24,7 @@ add_library(landfall_launcher STATIC
   restart/kept_note.cpp restart/legacy.cpp restart/mesh_directory.cpp restart/notices.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})
 target_link_libraries(landfall_launcher PUBLIC landfall_attempts
-                                        PRIVATE landfall_disk OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)
+                                        PRIVATE landfall_disk landfall_shm OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)
 add_subdirectory(pmi)
 
 

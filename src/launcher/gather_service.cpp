@@ -78,7 +78,8 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
   if (request.size() < 2) throw Error(Code::startup, "it names no rank");
   const auto rank =
       static_cast<int>(parse_count(request[1], launch_.first_rank(), launch_.end_rank() - 1));
-  if (follow_mpi(rank, request, attached, now) || follow_ending(rank, request, attached)) return;
+  if (follow_mpi(rank, request, attached, now) || follow_ending(rank, request, sender, attached))
+    return;
   if (request.front() == kConfirmedRequest) outcome_.note_checkpoint();
   if (request.front() == kGatherRequest) {
     if (const std::string version = request.size() > 3 ? request[3] : "";
@@ -126,6 +127,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
 bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
   if (is_message(request, kJobFormsRequest, 1)) {
     if (!outcome_.is_in_a_job(rank)) note_process(rank, sender);  // Not a helper's process.
+    outcome_.programs().note_job(sender);
     outcome_.note_gather(rank);
   } else if (is_message(request, kJobJoinedRequest, 3)) {
     outcome_.note_join(rank, Outcome::Witness::job);
@@ -142,23 +144,26 @@ void GatherService::note_process(int rank, pid_t process) {
   if (std::exchange(joined_[rank], process) != process) outcome_.note_next_program(rank);
 }
 
-bool GatherService::follow_ending(int rank, const Fields& request, const Fd& attached) {
+bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
+                                  const Fd& attached) {
   if (is_message(request, kJobEndsRequest, 3)) {
     constexpr auto kWorst = static_cast<int>(RunEnd::cut_short);
     outcome_.note_job_end(rank, static_cast<RunEnd>(parse_count(request[2], 0, kWorst)),
                           request[3] == "1");
-  } else if (is_message(request, kMarksRequest, 4)) {
-    outcome_.note_mark(rank, parse_count(request[4], 0, UINT64_MAX), {request[2], request[3]});
+  } else if (is_message(request, kMarksRequest, 2)) {
+    outcome_.programs().note_marks(sender, rank, disk::decode_mark(request[2]));
   } else if (is_message(request, kKeepsMarksRequest, 1)) {
-    outcome_.keep_marks();
+    for (const auto& [id, mark] : outcome_.programs().keep_marks(sender, rank))
+      send_packet(attached.get(), disk::encode_mark(id, mark));
   } else if (is_message(request, kExitsWellRequest, 1)) {
-    outcome_.note_program_success(rank);
+    outcome_.programs().note_success(sender);
   } else if (is_message(request, kOwnReportRequest, 2)) {
     outcome_.note_own_report(rank, request[2]);
   } else if (is_message(request, kEndsItselfRequest, 1)) {
     outcome_.note_own_ending(rank);
   } else if (is_message(request, kHasFinishedRequest, 1)) {
-    send_packet(attached.get(), outcome_.ask_whether_finished(rank) ? "1" : "0");
+    const auto answer = outcome_.ask_whether_finished(rank, joined_process(rank));
+    send_packet(attached.get(), answer ? fmt::format("{:d}", *answer) : "?");
   } else {
     return false;
   }

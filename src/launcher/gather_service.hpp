@@ -61,7 +61,7 @@ class GatherService {
   /// Returns whether the request is from a Job's Registration, about its coming or going.
   bool follow_job(int rank, const Fields& request, pid_t sender);
   /// Returns whether the request is one of launcher_ending.hpp.
-  bool follow_ending(int rank, const Fields& request, const Fd& attached);
+  bool follow_ending(int rank, const Fields& request, pid_t sender, const Fd& attached);
   /// Returns whether the request is from landfall-pmi.
   bool follow_mpi(int rank, const Fields& request, const Fd& attached, Time now);
   void note_process(int rank, pid_t process);

@@ -6,11 +6,16 @@
 #include <string>
 
 #include "base/fd.hpp"
+#include "base/time.hpp"
 
 // The launcher is two processes, so that whichever is killed, the other cleans up. The one that the
 // user started only passes on signals. Its child, the keeper, does the work.
 
 namespace landfall {
+
+/// `timeout` and batch systems deliver one signal by several ways at once. That is not a second
+/// one.
+inline constexpr Duration kSameInterrupt = std::chrono::seconds(1);
 
 struct ReceivedSignal {
   int number = 0;

@@ -41,14 +41,12 @@ bool Outcome::has_joined_a_job() const {
 
 void Outcome::note_gather(int rank) {
   have_left_.erase(rank);
-  have_formed_.insert(rank);
   have_formed_since_asking_.insert(rank);
 }
 
 void Outcome::note_next_program(int rank) {
   program_ends_.erase(rank);
   end_themselves_.erase(rank);
-  note_program_success(rank);
 }
 
 void Outcome::note_job_end(int rank, RunEnd end, bool may_rerun) {
@@ -61,13 +59,8 @@ void Outcome::note_job_end(int rank, RunEnd end, bool may_rerun) {
   was_a_job_cut_short_ |= end == RunEnd::cut_short;
 }
 
-void Outcome::note_mark(int rank, std::uint64_t id, disk::FinishedMark mark) {
-  marks_[id] = std::move(mark);
-  may_spoil_mark_.insert(rank);
-}
-
 void Outcome::note_mpi_finalize(int rank) {
-  in_mpi_.erase(rank);
+  if (in_mpi_.erase(rank) != 0) have_finalized_since_asking_.insert(rank);
   left_within_mpi_.erase(rank);
 }
 
@@ -91,7 +84,6 @@ void Outcome::note_exit(int rank, int status) {
     if (would_report) ended_alone_.insert(layout_.node_of(rank));
     was_given_up_ |= would_report && !is_crash(code);
   }
-  if (!is_bad) note_program_success(rank);
   if (status == 0) {
     if (own_reports_.contains(rank)) note_error(own_reports_.at(rank));
     if (joins > leaves) note_error(layout_.name_rank(rank) + " exited without leaving the job");
@@ -189,22 +181,16 @@ RunEnd Outcome::end(int ranks, bool is_on_trial) const {
                     .is_on_trial = is_on_trial});
 }
 
-bool Outcome::ask_whether_finished(int rank) {
-  if (have_formed_since_asking_.erase(rank) == 0 && (interrupt_ != 0 || failed())) return false;
-  if (!have_formed_.contains(rank)) return true;
+std::optional<bool> Outcome::ask_whether_finished(int rank, pid_t program) {
+  const bool has_finalized = have_finalized_since_asking_.erase(rank) != 0;
+  if (have_formed_since_asking_.erase(rank) == 0) {
+    if (interrupt_ != 0 || failed()) return false;
+    return has_finalized ? std::optional(true) : std::nullopt;
+  }
+  programs_.look();
   const auto found = program_ends_.find(rank);
   return found != program_ends_.end() && found->second == RunEnd::finished &&
-         have_left_.contains(rank);
-}
-
-disk::FinishedMarks Outcome::false_marks() const {
-  return may_spoil_mark_.empty() ? disk::FinishedMarks{} : marks_;
-}
-
-disk::FinishedMarks Outcome::all_marks() const {
-  disk::FinishedMarks all = kept_marks_;
-  all.insert(marks_.begin(), marks_.end());
-  return all;
+         have_left_.contains(rank) && programs_.has_succeeded(program);
 }
 
 void Outcome::note_straggler(int rank) {

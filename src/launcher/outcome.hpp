@@ -1,13 +1,14 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "checkpoint/disk/finished_mark.hpp"
 #include "checkpoint/run_end.hpp"
 #include "launcher/layout.hpp"
+#include "launcher/programs.hpp"
 
 namespace landfall {
 
@@ -28,10 +29,7 @@ class Outcome {
   /// All ranks of its Job have called leave, and agree on `end`. `may_rerun` is its LANDFALL_RERUN.
   void note_job_end(int rank, RunEnd end, bool may_rerun);
   void note_leave(int rank, Witness witness);
-  void note_mark(int rank, std::uint64_t id, disk::FinishedMark mark);
-  void keep_marks() { kept_marks_.merge(marks_); }
-  /// The process that made the mark exits with 0.
-  void note_program_success(int rank) { may_spoil_mark_.erase(rank); }
+  Programs& programs() { return programs_; }
   /// A rank ended by itself, with this wait status.
   void note_exit(int rank, int status);
   /// An error from another node or the launcher.
@@ -73,18 +71,13 @@ class Outcome {
 
   /// How the run has ended for this many ranks. `is_on_trial` is as in EndFacts.
   RunEnd end(int ranks, bool is_on_trial = false) const;
-  /// Whether every Job of the rank's last program has run to its end. One that formed none, such
-  /// as an output server, has finished unless it may have stopped for a signal.
-  bool ask_whether_finished(int rank);
+  /// Whether every Job of the rank's last `program` has run to its end, and it has exited with 0.
+  /// If none has formed since the last question, MPI_Finalize counts, as an output server's does.
+  std::optional<bool> ask_whether_finished(int rank, pid_t program);
   /// Whether a rank waits in leave for the disk, and so makes no step.
   bool is_a_rank_leaving() const { return !leaving_.empty(); }
   /// Whether the rank has left a Job since MPI_Init, and has yet to finalize.
   bool has_left_within_mpi(int rank) const { return left_within_mpi_.contains(rank); }
-  /// Once the ranks are gone, those of a program that has failed here. A doubt is not enough,
-  /// since another launcher may have reported success.
-  disk::FinishedMarks false_marks() const;
-  /// For a run that has succeeded. A program that ends in _exit or exec cannot confirm its own.
-  disk::FinishedMarks all_marks() const;
 
   /// Whether a rank has died of SIGINT or SIGTERM, which somebody must have sent.
   bool a_rank_was_interrupted() const { return a_rank_was_interrupted_; }
@@ -153,13 +146,11 @@ class Outcome {
   std::set<int> leaving_;
   std::map<int, RunEnd> program_ends_;  ///< By rank, the worst of its last program's Jobs.
   std::set<int> told_to_end_;
-  std::set<int> have_formed_;
   std::set<int> have_formed_since_asking_;
+  std::set<int> have_finalized_since_asking_;
   bool was_a_job_cut_short_ = false;
   bool may_rerun_ = false;
-  disk::FinishedMarks marks_;
-  disk::FinishedMarks kept_marks_;
-  std::set<int> may_spoil_mark_;  ///< Ranks whose programs are not known to have succeeded.
+  Programs programs_;
   std::set<int> in_mpi_;
   std::set<int> left_within_mpi_;
   std::set<int> end_themselves_;

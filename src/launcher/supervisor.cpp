@@ -21,9 +21,6 @@ using namespace std::chrono_literals;
 constexpr Duration kShortGrace = 5s;
 /// Enough to print an error. The latest comes 4.75 s after a fault, so the job still ends in 5 s.
 constexpr Duration kMpiGrace = 250ms;
-/// `timeout` and batch systems deliver one signal by several ways at once. That is not a second
-/// one.
-constexpr Duration kSameInterrupt = 1s;
 /// Takes the place of kShortGrace before a restart, which every other node is waiting for.
 constexpr Duration kGraceBeforeRestart = 100ms;
 /// A gap between two advances of more than two of these is this launcher's own pause.
@@ -73,11 +70,11 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
     advance(now);
     if (is_over()) break;
   }
+  disk::revoke(outcome_.programs().false_marks(), disk::kKilledFile, disk::patience_of(settings_));
   if (!outcome_.failed()) {
-    disk::confirm(outcome_.all_marks(), disk::patience_of(settings_));
+    disk::confirm(outcome_.programs().sound_marks(), disk::patience_of(settings_));
     return 0;
   }
-  disk::revoke(outcome_.false_marks(), disk::kKilledFile, disk::patience_of(settings_));
   log_line("{}", outcome_.summary());
   return outcome_.exit_status();
 }
@@ -142,6 +139,7 @@ void Supervisor::advance(Time now) {
   if (!ranks_are_gone()) return;
   if (!leftovers_) {
     if (pmi_) pmi_->stop();
+    outcome_.programs().look();
     leftovers_.emplace(now, settings_.grace, has_lasting_work(), killed_);
   }
   if (interrupted_at_ != kNever) leftovers_->cut_grace(end_of_grace_);
@@ -331,6 +329,7 @@ void Supervisor::reap(Time now) {
     // What the rank reported before it exited is the earlier cause.
     gather_.advance(now);
     const Rank& rank = ended.mapped();
+    if (!rank.told_to_end && status == 0) outcome_.programs().note_success(pid);
     if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
     note_last_job(pid, rank, !rank.told_to_end && status == 0);
     gather_.close(outcome_.describe_exit(rank.number, status), launch_.layout.node_of(rank.number));

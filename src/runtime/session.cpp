@@ -195,7 +195,7 @@ void Session::Call::sleep_until_over() const {
 
 void Session::report(std::uint64_t step) {
   const std::optional<Cause> cause = progress_thread_.failure();
-  if (!cause) return;
+  if (!cause || has_left_) return;
   make_room_for_errors();
   if (reported_.exchange(true)) return;
   report_halt(*cause);  // The rank may exit before its watching thread has run.
@@ -204,7 +204,7 @@ void Session::report(std::uint64_t step) {
 }
 
 void Session::report_halt(const Cause& cause) const try {
-  halt_reporter_.report(blame(cause, 0));
+  if (!has_left_) halt_reporter_.report(blame(cause, 0));
 } catch (const std::bad_alloc&) {
   // The launcher then waits for this rank a little longer.
 }
@@ -226,7 +226,7 @@ Error Session::blame(const Cause& cause, std::uint64_t step) const {
 
 void Session::check_not_failed(const char* operation, std::uint64_t step) {
   const std::optional<Cause> cause = is_over() ? progress_thread_.failure() : std::nullopt;
-  if (!cause) return;
+  if (!cause || has_left_) return;
   report(step);
   const std::string where = step == 0 ? "" : fmt::format("{} step {} failed: ", operation, step);
   const bool is_agreed = progress_thread_.is_agreed() && !has_ignored_verdict_;

@@ -169,7 +169,12 @@ class Session {
   void show_checkpoint(std::uint64_t step) const;
 
   bool has_reported() const { return reported_; }
-  void report_leaving() const { bootstrap_->left(); }
+  /// The last vote has succeeded. Nothing that happens to an engine from now on is a failure.
+  void report_leaving() {
+    has_left_ = true;
+    bootstrap_->left();
+  }
+  bool has_left() const { return has_left_; }
   /// Once it has said so, the program's memory is its own: no copy is under way, and none begins.
   /// It needs no lock. No call may learn of the job's end in another way.
   bool is_over();
@@ -216,6 +221,7 @@ class Session {
   std::function<void()> waiting_hook_;
   Duration time_in_hooks_{};
   std::atomic<bool> reported_ = false;
+  std::atomic<bool> has_left_ = false;
   /// A call has failed without asking for the verdict on its step, which may have succeeded.
   std::atomic<bool> has_ignored_verdict_ = false;
   /// Freed when the job fails, so that a rank without memory can still make its Error.

@@ -45,6 +45,11 @@ class HostsTest(LaunchTest):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
+    def deputy(self, job, host):
+        found, = (pid for pid in self.processes(machine=host)
+                  if status_of(pid, "PPid") == str(job.process.pid))
+        return found
+
     def kill_host(self, host):
         self.signal_host(host, signal.SIGSTOP)
         self.signal_host(host, signal.SIGKILL)
@@ -203,6 +208,20 @@ class Streams(HostsTest):
     def test_an_input_that_fails_does_not_pass_for_a_short_one(self):
         self.fails(self.in_shell("RUN cat < ."), "cannot read the standard input")
 
+    def test_nor_does_one_whose_deputy_is_killed(self):
+        job = self.on_hosts("--hosts a", "sh", "-c", "echo ready; exec sleep 600",
+                            stdin=subprocess.PIPE)
+        self.addCleanup(job.process.stdin.close)
+        job.await_text("ready")
+        wait_for(lambda: self.processes("sleep"), "the rank")
+        (rank,), (keeper,) = self.processes("sleep"), self.processes("landfall-keeper")
+        pipe = os.open(f"/proc/{rank}/fd/0", os.O_RDONLY | os.O_NONBLOCK)
+        self.addCleanup(os.close, pipe)
+        with self.unkillable(keeper):  # It stops at the news, and so the rank lives on.
+            os.kill(self.deputy(job, "a"), signal.SIGKILL)
+            self.assertNotEqual(job.finish(), 0)
+            self.assertRaises(BlockingIOError, os.read, pipe, 1)
+
     def test_a_reader_that_leaves_ends_the_job(self):
         self.fails(self.in_shell("RUN yes | true"), "cannot write the standard output")
 
@@ -234,9 +253,7 @@ class Signals(HostsTest):
         job = self.on_hosts("--hosts a", GATHER, "block", "say=ready", "await_signal",
                             "await_signal")
         job.await_text("ready")
-        deputy, = (pid for pid in self.processes()
-                   if status_of(pid, "PPid") == str(job.process.pid))
-        os.kill(deputy, signal.SIGTERM)
+        os.kill(self.deputy(job, "a"), signal.SIGTERM)
         job.await_text("signal 15")
         job.process.send_signal(signal.SIGTERM)
         time.sleep(0.3)  # SIGUSR1 would overtake it.
@@ -297,6 +314,44 @@ class Silences(SpareTest):
         job = self.start_with_spare("--startup-timeout 1h")
         self.signal_host("a", signal.SIGSTOP)
         self.goes_on(job)
+
+    @contextlib.contextmanager
+    def stalled_connections(self, job, hosts):
+        """The command must outlast them. A slow machine can only make that easier."""
+        deputies = [self.deputy(job, host) for host in hosts]
+        for pid in deputies:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+        self.assertRaises(subprocess.TimeoutExpired, job.process.wait, 5)
+        for pid in deputies:
+            os.kill(pid, signal.SIGCONT)
+
+    def start_patient_job(self, options, ranks):
+        job = self.on_hosts(f"{options} --grace 1h --startup-timeout 1h", GATHER, "block",
+                            "say=ready", "await_signal")
+        job.await_text("ready", ranks)
+        return job
+
+    def test_a_host_keeps_its_grace_after_a_signal(self):
+        job = self.start_patient_job("--hosts a", 1)
+        with self.stalled_connections(job, "a"):
+            job.process.terminate()
+        self.assertIn("signal 15", self.stops(job, signal.SIGTERM))
+
+    def test_but_not_after_a_second(self):
+        job = self.start_patient_job("--hosts a", 1)
+        os.kill(self.deputy(job, "a"), signal.SIGSTOP)
+        wait_for(lambda: job.process.terminate() or job.process.poll(), "the command's end")
+        self.assertEqual(job.finish(), 143)
+
+    def test_a_launcher_that_leaves_does_not_speak_for_those_that_go_on(self):
+        job = self.start_patient_job("--hosts a,b,c --spare-nodes 1 --max-restarts 1", 2)
+        with self.stalled_connections(job, "ab"):
+            time.sleep(3)
+            os.kill(self.deputy(job, "c"), signal.SIGTERM)
+            wait_for(lambda: not self.processes(machine="c"), "the spare's end")
+        job.process.send_signal(signal.SIGUSR1)
+        self.succeeds(job)
 
 
 class Pauses(HostsTest):

@@ -2,7 +2,7 @@
 
 import os
 
-from harness import BIN, LaunchTest, main
+from harness import BIN, LANDFALL, LaunchTest, main
 from test_hosts import SAVER, HostsTest
 
 MODEL = BIN / "late_finalize"
@@ -21,6 +21,10 @@ class LateFinalize(LaunchTest):
         job = self.run_model("die")
         self.fails(job, "rank 1 (node 1) was killed")
         self.assertEqual(job.text.count("result"), 1, job.text)
+
+    def test_a_rank_that_joins_no_job_has_finished_once_it_has_finalized(self):
+        self.succeeds(self.launch("--nodes 2", *ON_ONE_MACHINE, "sh", "-c",
+                                  f"{MODEL} plain | cat; {LANDFALL} finished"))
 
 
 class LostHosts(HostsTest):

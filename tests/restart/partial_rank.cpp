@@ -1,4 +1,5 @@
-// Rank 0 forms a job alone, as a model does beside its output server. It is killed once.
+// Rank 0 forms a job alone, as a model does beside its output server. Without an argument, it is
+// killed once.
 
 #include <csignal>
 #include <cstdio>
@@ -26,7 +27,7 @@ bool is_zero(const char* variable) {
 
 }  // namespace
 
-int main() try {
+int main(int argc, char** /*argv*/) try {
   if (!is_zero("LANDFALL_RANK")) return 0;
   landfall::Job job(std::make_unique<Alone>());
   int state = 0;
@@ -34,7 +35,7 @@ int main() try {
   std::printf("restored %d\n", state);
   state = 7;
   job.checkpoint(1, state);
-  if (is_zero("LANDFALL_RESTARTS")) std::raise(SIGKILL);
+  if (argc == 1 && is_zero("LANDFALL_RESTARTS")) std::raise(SIGKILL);
   return 0;
 } catch (const std::exception& error) {
   std::puts(error.what());

@@ -207,9 +207,6 @@ class Scripts(EndTest):
         self.kill_everything()
         self.assert_all_members_run()
 
-    def test_a_rank_that_joins_no_job_has_finished(self):
-        self.succeeds(self.launch("--nodes 1", LANDFALL, "finished"))
-
     def test_a_program_that_stops_before_it_joins_is_not_taken_for_the_one_before(self):
         job = self.launch("--nodes 1", "sh", "-c", f"""{SAVER} barrier && {LANDFALL} finished &&
             trap 'told=yes' TERM && echo ready && until [ $told ]; do sleep 0.05; done

@@ -1,8 +1,10 @@
 """A run is finished only once every rank has lived to exit with 0."""
 
+import os
+import re
 import shutil
 
-from harness import BIN, LANDFALL, main
+from harness import BIN, LANDFALL, main, wait_for
 from test_disk import SAVER, DiskTest
 
 EXITER = BIN / "exiting_rank"
@@ -22,6 +24,10 @@ class ExitTest(DiskTest):
 
     def finished(self, *options):
         return self.start(LANDFALL, "finished", *options, self.dir).finish()
+
+    def need_statuses_within_scripts(self):
+        if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 15):
+            self.skipTest("before Linux 6.15, only a parent learns how a process has ended")
 
     def tearDown(self):
         self.await_end_of_all()
@@ -52,7 +58,16 @@ class ShortCuts(ExitTest):
             self.succeeds(self.launched(how))
             self.assertEqual(self.finished(), 0, how)
 
+    def test_also_within_a_script(self):
+        self.need_statuses_within_scripts()
+        for how in "_exit", "exec":
+            self.begin_afresh()
+            self.succeeds(self.launch(f"--nodes 2 --checkpoint-dir {self.dir}", "sh", "-c",
+                                      f"{EXITER} {how} | cat; {LANDFALL} finished"))
+            self.assertEqual(self.finished(), 0, how)
+
     def test_also_after_a_restart_that_skips_it(self):
+        self.need_statuses_within_scripts()
         self.begin_afresh()
         self.succeeds(self.launch(f"--max-restarts 1 --checkpoint-dir {self.dir}", "sh", "-c",
                                   f"[ -e done ] || {EXITER} _exit; "
@@ -81,6 +96,78 @@ class JobsInTurn(ExitTest):
         self.assertRegex(refused.text, "'first' has not finished.*LANDFALL_RERUN=on")
         self.assertIn("second goes on",
                       self.succeeds(self.launched("between_error", env={"LANDFALL_RERUN": "on"})))
+
+
+class Engines(ExitTest):
+    def test_one_that_dies_after_the_last_vote_does_not_run_the_job_again(self):
+        job = self.launch("--nodes 2 --max-restarts 1", BIN / "leaving_rank")
+        job.await_text("ready", 2)
+        (self.folder / "draft").write_text(" ".join(map(str, self.processes("landfall-engine"))))
+        (self.folder / "draft").rename(self.folder / "engines")
+        self.assertEqual(self.succeeds(job).count("results"), 2, job.text)
+        self.assertNotIn("died", job.text)
+
+
+class HiddenEnds(ExitTest):
+    def piped(self, script, options=""):
+        return self.succeeds(self.launch(f"--nodes 2 {options}", "sh", "-c",
+                                         f"{script} | cat; {LANDFALL} finished; echo answer $?"))
+
+    def assert_answers(self, text, *answers):
+        self.assertEqual(sorted(re.findall(r"answer (\d+)", text)), list(answers), text)
+
+    def test_a_pipe_hides_no_death_or_error_after_leaving(self):
+        for how, options in ("main", ""), ("flush", "--max-restarts 1"), ("status", ""):
+            with self.subTest(how):
+                self.begin_afresh()
+                options += f" --checkpoint-dir {self.dir}"
+                self.assert_answers(self.piped(f"{EXITER} {how}", options), "0", "1")
+                self.assertEqual(self.finished(), 1)
+                self.assert_answers(self.piped(f"{EXITER} {how}", options), "0", "0")
+                self.assertEqual(self.finished(), 0)
+
+    def test_nor_without_a_folder(self):
+        self.assert_answers(self.piped(f"{SAVER} leave exit_in_order=3@1"), "0", "1")
+
+    def test_nor_does_a_later_program_that_succeeds(self):
+        self.begin_afresh()
+        self.piped(f"{EXITER} main; LANDFALL_JOB=ice {SAVER} save=1",
+                   f"--checkpoint-dir {self.dir}")
+        self.assertEqual([self.start(LANDFALL, "finished", self.dir / name).finish()
+                          for name in ("first", "ice")], [1, 0])
+
+    def test_a_program_that_fails_before_it_joins_has_not_finished(self):
+        self.assert_answers(self.piped("false"), "2", "2")
+        self.assert_answers(self.piped(f"{SAVER} barrier && {LANDFALL} finished || exit; false"),
+                            "2", "2")
+
+
+class Servers(ExitTest):
+    """Rank 0 has a job of its own, and rank 1 writes the results."""
+
+    def serve(self, server, options="", before=""):
+        script = f"""if [ $LANDFALL_RANK = 0 ]; then {before}
+            LANDFALL_JOB=sea {BIN}/partial_rank spared && touch left; exit; fi
+            until rm left 2> /dev/null; do sleep 0.05; done; echo serving; {server}"""
+        return [self.launch_node(node, f"--nodes 2 --checkpoint-dir {self.dir} {options}",
+                                 "sh", "-c", script) for node in range(2)]
+
+    def test_a_run_is_finished_only_once_they_have_exited_with_0(self):
+        for options in "", "--max-restarts 1":
+            self.begin_afresh()
+            for job in self.serve("kill -9 $$"):
+                self.fails(job, "SIGKILL")
+            self.assertEqual(self.finished(), 1)
+            self.assertIn("restored 7", "".join(map(self.succeeds, self.serve("true", options))))
+            self.assertEqual(self.finished(), 0)
+
+    def test_the_loss_of_all_machines_leaves_only_the_last_job_unfinished(self):
+        jobs = self.serve("exec sleep 600", before=f"LANDFALL_JOB=ice {BIN}/partial_rank spared;")
+        jobs[1].await_text("serving")
+        wait_for(lambda: self.start(LANDFALL, "finished", self.dir / "ice").finish() == 0,
+                 "the first job's confirmation")
+        self.kill_everything()
+        self.assertEqual(self.finished(), 1)
 
 
 if __name__ == "__main__":

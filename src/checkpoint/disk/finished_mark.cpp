@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "base/scope_exit.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
+#include "checkpoint/disk/writer_link.hpp"
 
 namespace landfall::disk {
 namespace {
@@ -61,14 +62,17 @@ void remove_leaving_files(const Tenancy& tenancy, const FinishedMark& mark) {
   const Folder& folder = tenancy.folder();
   Storage& storage = folder.storage();
   const std::string prefix = leaving_prefix(tenancy.claim().id);
+  std::set<std::string> own;
+  for (const int rank : mark.ranks) own.insert(prefix + std::to_string(rank));
+  // A listing may be from before the mark, so it only serves to check what many ranks have done.
+  const bool lists = own.size() > 1 && !mark.awaits_launcher;
   for (const std::uint64_t number : folder.claims()) {
     const Path claim = folder.path_of_claim(number);
-    // A rank trusts no listing, which may be from before the mark.
     const std::vector<std::string> names =
-        mark.rank ? std::vector{prefix + std::to_string(*mark.rank)} : storage.list(claim);
+        lists ? storage.list(claim) : std::vector(own.begin(), own.end());
     bool has_changed = false;
     for (const std::string& name : names)
-      has_changed |= name.starts_with(prefix) && storage.remove_entry(claim / name);
+      has_changed |= own.contains(name) && storage.remove_entry(claim / name);
     try {
       if (has_changed) storage.sync_folder(claim);
     } catch (const DiskError& error) {
@@ -82,6 +86,22 @@ MarkChange adding(const char* file) {
 }
 
 }  // namespace
+
+void add_marks(FinishedMarks& marks, const FinishedMarks& more) {
+  for (const auto& [id, mark] : more)
+    marks.try_emplace(id, mark).first->second.ranks.insert(mark.ranks.begin(), mark.ranks.end());
+}
+
+std::string encode_mark(std::uint64_t id, const FinishedMark& mark) {
+  return pack(fields_of(mark.root, mark.name, *mark.ranks.begin(), mark.awaits_launcher, id));
+}
+
+FinishedMarks decode_mark(std::string_view bytes) {
+  const Fields fields = unpack(bytes);
+  if (fields.size() != 5) throw Error(Code::startup, "a mark is malformed");
+  const auto rank = static_cast<int>(number_at(fields, 2));
+  return {{number_at(fields, 4), {fields[0], fields[1], {rank}, number_at(fields, 3) != 0}}};
+}
 
 void ask_for_confirmations(const Tenancy& tenancy) try {
   if (!tenancy.can_mark_finished()) return;

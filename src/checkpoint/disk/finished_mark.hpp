@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.hpp"
@@ -19,11 +19,19 @@ namespace landfall::disk {
 struct FinishedMark {
   std::string root;  ///< --checkpoint-dir
   std::string name;
-  std::optional<int> rank{};  ///< For which to confirm it. None means all.
+  std::set<int> ranks;  ///< Of the Job, for which to confirm it.
+  /// `landfall run` has ranks beside the Job's, which may write its results. So no rank confirms it
+  /// as it exits.
+  bool awaits_launcher = false;
 };
 
 /// By the Job's id.
 using FinishedMarks = std::map<std::uint64_t, FinishedMark>;
+
+void add_marks(FinishedMarks& marks, const FinishedMarks& more);
+/// For a mark of one rank, between that and its launcher.
+std::string encode_mark(std::uint64_t id, const FinishedMark& mark);
+FinishedMarks decode_mark(std::string_view bytes);
 
 /// For node 0's writer, before it makes the mark. It prints any error.
 void ask_for_confirmations(const Tenancy& tenancy);

@@ -54,6 +54,15 @@ void make_terminal(Pipe& pipe) {
 
 Fd copy_of(int fd) { return Fd(checked(::fcntl(fd, F_DUPFD_CLOEXEC, 3), "reach `landfall run`")); }
 
+/// Gives a socket that keeps `file` open while any process has the socket, until one reads from it.
+Fd hold_open(const Fd& file) {
+  std::array<int, 2> ends{};
+  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
+  const Fd sender(ends[0]);
+  send_packet(sender.get(), "x", file.get());
+  return Fd(ends[1]);
+}
+
 class Deputy {
  public:
   /// Returns a value in the child, and nothing in the deputy once all is over.
@@ -138,7 +147,10 @@ class Deputy {
       receipts_.note_written();
     } else if (frame.kind == Kind::input) {
       awaits_input_ = false;
-      if (frame.text.empty()) input_ = {};
+      if (frame.text.empty()) {
+        input_ = {};
+        receive_packet(input_holder_.get());
+      }
       input_.put(frame.text);
     }
   } catch (const Error& error) {
@@ -185,6 +197,7 @@ class Deputy {
     Pipe notes;
     if (order_.wants_terminal) make_terminal(output);
     const Fd file = open_same_input();
+    input_holder_ = hold_open(input.in);
     port_ = {};
     const pid_t deputy = ::getpid();
     launcher_ = checked(::fork(), "start a process");
@@ -206,6 +219,7 @@ class Deputy {
     std::setvbuf(stderr, nullptr, _IONBF, 0);
     ::setenv(kTokenVariable, order_.token.c_str(), 1);
     receipts_.bequeath();
+    ::fcntl(input_holder_.get(), F_DUPFD_CLOEXEC, 3);  // It lasts until the ranks have been killed.
     assignment_ = std::move(assignment);
   }
 
@@ -291,6 +305,7 @@ class Deputy {
   std::optional<int> status_;
   bool has_ended_ = false;
   Sink input_;
+  Fd input_holder_;  ///< Rank 0 must not take this process's death for the end of its input.
   bool awaits_input_ = false;
   PipeSource output_;
   PipeSource errors_;

@@ -35,6 +35,7 @@ void Endings::print_once(int node, const std::string& label, const std::string& 
 
 void Endings::note_exit(int node, int status, Duration now) {
   last_exit_at_ = now;
+  if (!has_last_words(node) || !last_words_.at(node).starts_with(kLeaves)) ended_at_ = now;
   // A launcher exits with 0 only if the ranks of all machines have.
   if (status == 0) {
     succeeded_at_ = succeeded_at_.value_or(now);

@@ -27,6 +27,8 @@ class Endings {
 
   std::optional<Duration> succeeded_at() const { return succeeded_at_; }
   std::optional<Duration> last_exit_at() const { return last_exit_at_; }
+  /// The same, without launchers that have left the others to go on.
+  std::optional<Duration> ended_at() const { return ended_at_; }
   /// Prints the cause of a failure, and returns the command's exit status.
   int conclude(int interrupt) const;
 
@@ -47,6 +49,7 @@ class Endings {
   std::vector<Failure> failures_;
   std::optional<Duration> succeeded_at_;
   std::optional<Duration> last_exit_at_;
+  std::optional<Duration> ended_at_;
   Duration lost_heard_at_{};  ///< The last sign of life from any host that was then lost.
 };
 

@@ -182,7 +182,10 @@ class Head {
       ::raise(SIGSTOP);
     } else if (signal != SIGCHLD) {
       const std::scoped_lock lock(telling_);
-      if (signal != SIGUSR1 && signal != SIGUSR2) interrupt_ = signal;
+      if (signal != SIGUSR1 && signal != SIGUSR2) {
+        if (interrupt_.exchange(signal) == 0) interrupted_at_ = clock_now();
+        is_hurried_ = clock_now() > interrupted_at_ + kSameInterrupt;
+      }
       tell_all({Kind::signal, std::to_string(signal)});
     }
     ::eventfd_write(signalled_.get(), 1);
@@ -371,14 +374,18 @@ class Head {
       tell_all({Kind::signal, std::to_string(SIGTERM)});
   }
 
-  /// A silent host is not awaited if the others have ended without it, or the user wants an end.
   bool is_over(const Host& host) const {
-    if (host.stage != Stage::running) return is_started_;
-    const auto last_exit = endings_.last_exit_at();
-    const bool is_left_behind =
-        last_exit && *last_exit - host.heard_at > kMissedBeats * kBeatPeriod;
-    return now_ - host.heard_at >
-           (is_left_behind || interrupt_ != 0 ? settings_.silence : parting_limit(settings_));
+    return host.stage == Stage::running ? now_ - host.heard_at > patience_with(host) : is_started_;
+  }
+
+  /// A silent host is not awaited if the others have ended without it, or after a second signal.
+  Duration patience_with(const Host& host) const {
+    const auto end = interrupt_ != 0 ? endings_.last_exit_at() : endings_.ended_at();
+    if (is_hurried_ || (end && *end - host.heard_at > kMissedBeats * kBeatPeriod))
+      return settings_.silence;
+    const Duration limit = parting_limit(settings_);
+    // Its ranks may be writing their last checkpoint, which needs this process.
+    return interrupt_ != 0 ? std::min(limit, settings_.silence + settings_.grace) : limit;
   }
 
   /// Deputies that are heard get the time to end their ranks.
@@ -422,6 +429,8 @@ class Head {
   Fd signalled_{checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "open an eventfd")};
   std::mutex telling_;  ///< Keeps the start apart from a signal, and any frame from after `away`.
   std::atomic<int> interrupt_ = 0;
+  std::atomic<bool> is_hurried_ = false;
+  Time interrupted_at_;
 };
 
 }  // namespace

@@ -115,11 +115,8 @@ class Restarter {
     if (legacy_) legacy_->close(agreement_);
     legacy_.reset();  // Before the port is free for a successor.
     if (mesh_) mesh_->finish();
-    if (phase() == LauncherPhase::succeeded) {
-      disk::confirm(marks_, disk::patience_of(settings_));
-    } else {
-      disk::revoke(false_marks_, disk::kKilledFile, disk::patience_of(settings_));
-    }
+    disk::revoke(false_marks_, disk::kKilledFile, disk::patience_of(settings_));
+    if (phase() == LauncherPhase::succeeded) disk::confirm(marks_, disk::patience_of(settings_));
     return conclude();
   }
 
@@ -380,10 +377,9 @@ class Restarter {
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
-    for (const auto& [id, mark] : false_marks_) marks_.erase(id);
-    marks_.merge(outcome.all_marks());
+    disk::add_marks(marks_, supervisor.outcome().programs().sound_marks());
     // A restart that goes back to the disk must not find the run finished.
-    false_marks_ = outcome.false_marks();
+    false_marks_ = supervisor.outcome().programs().false_marks();
     disk::begin_revoking(false_marks_, disk::kKilledFile);
     // The job restored before it moved, so one that does not now has given up.
     if (would_undo_move()) checkpoints_.forget_leave();
