@@ -9,9 +9,12 @@
 #include "api/unwinding.hpp"
 #include "base/log.hpp"
 #include "bootstrap/launcher_ending.hpp"
+#include "bootstrap/launcher_link.hpp"
 #include "checkpoint/checkpoints.hpp"
 #include "checkpoint/exit_status.hpp"
 #include "checkpoint/run_end.hpp"
+#include "landfall/last_flush.hpp"
+#include "settings/settings.hpp"
 #include "shm/handover.hpp"
 
 namespace landfall {
@@ -53,6 +56,19 @@ RunEnd agree_on_end(Team::State& world, const Registration& registration) {
   return static_cast<RunEnd>(worst);
 }
 
+/// For a program that cannot learn of its job's failure. The next attempt would repeat whatever it
+/// does after leaving, also in its exit handlers.
+void end_if_run_restarts() noexcept try {
+  constexpr auto kPatience = std::chrono::seconds(30);
+  if (!environment_value(kRestartsVariable) || launcher_has_told_to_end() ||
+      ask_launcher(kMayRestartRequest, kPatience).empty())
+    return;
+  detail::flush_within(kPatience);
+  std::_Exit(EXIT_FAILURE);
+} catch (const std::bad_alloc&) {
+  // It then goes on, as it does without restarts.
+}
+
 std::unique_ptr<Bootstrap> usable(std::unique_ptr<Bootstrap> bootstrap) {
   if (!bootstrap) throw Error(Code::invalid_argument, "`bootstrap` is null");
   if (bootstrap->rank() >= 0 && bootstrap->rank() < bootstrap->size()) return bootstrap;
@@ -92,7 +108,10 @@ Job::~Job() {
   try {
     leave();
   } catch (const Error& error) {
-    if (!knew) tell(error.what());
+    if (knew) return;
+    tell(error.what());
+    // A rank that leaves before the others has a reason and a status of its own.
+    if (error.code() != Code::mismatch) end_if_run_restarts();
   } catch (const std::bad_alloc&) {
     abort("it ran out of memory while leaving");
   } catch (...) {
@@ -119,6 +138,7 @@ void Job::leave() {
     if (session_->registration->has_launcher()) watch_exit_status();
     const RunEnd end = agree_on_end(*world_.state_, *session_->registration);
     if (session_->checkpoints) session_->checkpoints->end(end == RunEnd::finished);
+    tell_launcher(kLastVoteRequest);
     // A vote counts even if its rank has died since. This one shows that all have outlived the
     // waits for the last rank and for the disk.
     world_.state_->vote({.operation = Operation::leave});

@@ -12,6 +12,10 @@ namespace landfall {
 /// Fields: kind, rank, a RunEnd, 1 under LANDFALL_RERUN or else 0. All ranks of a Job have called
 /// leave, and agree on that end.
 inline constexpr const char* kJobEndsRequest = "job ends";
+/// Fields: kind, rank. It casts its last vote, after which the others may leave without it.
+inline constexpr const char* kLastVoteRequest = "last vote";
+/// Fields: kind, rank. A socket is attached, for a packet if the run has a restart left.
+inline constexpr const char* kMayRestartRequest = "may restart";
 /// Fields: kind, rank, an encoded FinishedMark.
 inline constexpr const char* kMarksRequest = "marks";
 /// Fields: kind, rank. Another Job uses the disk, so the marks so far stay whatever happens. A

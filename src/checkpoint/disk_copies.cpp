@@ -42,6 +42,7 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
       holder_(holder),
       together_(std::move(together)),
       aside_(memory) {
+  if (has_watched_marks()) holder.flush();  // The results of the jobs that are about to count.
   keep_watched_marks(settings_.silence, [&] { job.check(); });
   int local_ranks = 0;
   for (int rank = 0; rank < job.size(); ++rank) {

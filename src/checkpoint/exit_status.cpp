@@ -80,6 +80,12 @@ void note_next_job() {
   the_watch().has_gone_on = true;
 }
 
+bool has_watched_marks() {
+  if (::getpid() != watched_process) return false;
+  const std::scoped_lock lock(the_watch().mutex);
+  return !the_watch().marks.empty();
+}
+
 void keep_watched_marks(Duration patience, const std::function<void()>& check) {
   disk::FinishedMarks of_earlier_programs;
   for (const std::string& bytes : ask_launcher(kKeepsMarksRequest, patience, check))

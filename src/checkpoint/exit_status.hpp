@@ -14,6 +14,8 @@ void watch_exit_status(std::uint64_t id, const disk::FinishedMark& mark, Duratio
 /// The program forms a Job. If it fails from now on, its next run may skip the earlier ones.
 void note_next_job();
 
+bool has_watched_marks();
+
 /// The program goes on to another run, so a failure from now on is not that of the earlier ones.
 /// The arguments are as in disk::confirm.
 void keep_watched_marks(Duration patience, const std::function<void()>& check);

@@ -96,6 +96,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     outcome_.note_leave(rank, Outcome::Witness::bootstrap);
   } else if (is_message(request, kReportRequest, 5) || is_message(request, kHaltRequest, 5)) {
     have_halted_.insert(rank);
+    outcome_.note_halt(rank);
     if (request.front() == kHaltRequest && !outcome_.is_in_mpi(rank)) return;
     const auto number = [](const std::string& text) {
       return text.empty() ? -1 : static_cast<int>(parse_count(text, 0, kMaxRanks));
@@ -150,6 +151,11 @@ bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
     constexpr auto kWorst = static_cast<int>(RunEnd::cut_short);
     outcome_.note_job_end(rank, static_cast<RunEnd>(parse_count(request[2], 0, kWorst)),
                           request[3] == "1");
+  } else if (is_message(request, kLastVoteRequest, 1)) {
+    if (!have_halted_.contains(rank)) outcome_.note_last_vote(rank);
+  } else if (is_message(request, kMayRestartRequest, 1)) {
+    if (checkpoints_ != nullptr && checkpoints_->restarts() < launch_.restarts.max_restarts)
+      send_packet(attached.get(), "1");
   } else if (is_message(request, kMarksRequest, 2)) {
     outcome_.programs().note_marks(sender, rank, disk::decode_mark(request[2]));
   } else if (is_message(request, kKeepsMarksRequest, 1)) {
@@ -187,7 +193,8 @@ bool GatherService::follow_mpi(int rank, const Fields& request, const Fd& attach
 
 void GatherService::enter_mpi(int rank, Time now) {
   board_.set_serves_mpi();
-  outcome_.note_mpi_init(rank);
+  const pid_t earlier = joined_process(rank);
+  outcome_.note_mpi_init(rank, earlier != 0 && ::kill(earlier, 0) < 0 && errno == ESRCH);
   if (entering_mpi_.empty()) deadline_ = now + timeout_;
   entering_mpi_.insert(rank);
   fail_if_closed();

@@ -27,10 +27,10 @@ Outcome::Tally Outcome::tally(int rank, Witness witness) const {
   return found == tallies_.end() ? Tally{} : found->second;
 }
 
-bool Outcome::is_in_a_job(int rank) const {
+int Outcome::count_jobs(int rank) const {
   const Tally one = tally(rank, Witness::bootstrap);
   const Tally other = tally(rank, Witness::job);
-  return std::max(one.joins, other.joins) > std::max(one.leaves, other.leaves);
+  return std::max(one.joins, other.joins) - std::max(one.leaves, other.leaves);
 }
 
 bool Outcome::has_joined_a_job() const {
@@ -41,6 +41,8 @@ bool Outcome::has_joined_a_job() const {
 
 void Outcome::note_gather(int rank) {
   have_left_.erase(rank);
+  voting_.erase(rank);
+  in_later_mpi_.erase(rank);
   have_formed_since_asking_.insert(rank);
 }
 
@@ -59,13 +61,24 @@ void Outcome::note_job_end(int rank, RunEnd end, bool may_rerun) {
   was_a_job_cut_short_ |= end == RunEnd::cut_short;
 }
 
+void Outcome::note_last_vote(int rank) {
+  if (count_jobs(rank) == 1) voting_.insert(rank);
+}
+
+void Outcome::note_mpi_init(int rank, bool is_later_program) {
+  in_mpi_.insert(rank);
+  if (is_later_program) in_later_mpi_.insert(rank);
+}
+
 void Outcome::note_mpi_finalize(int rank) {
+  in_later_mpi_.erase(rank);
   if (in_mpi_.erase(rank) != 0) have_finalized_since_asking_.insert(rank);
   left_within_mpi_.erase(rank);
 }
 
 void Outcome::note_leave(int rank, Witness witness) {
   leaving_.erase(rank);
+  voting_.erase(rank);
   if (is_in_mpi(rank)) left_within_mpi_.insert(rank);
   ++tallies_[{rank, witness}].leaves;
   if (!is_in_a_job(rank)) have_left_.insert(rank);
@@ -170,13 +183,16 @@ void Outcome::note_end_of_ranks(int ranks) {
 RunEnd Outcome::end(int ranks, bool is_on_trial) const {
   const bool is_marked = std::ranges::any_of(
       program_ends_, [](const auto& each) { return each.second == RunEnd::stopped; });
+  // One that has died after its last vote counts as having left. If that vote has failed, the
+  // other ranks say so, here or to their own launchers.
+  const bool have_left = all_ranks_have_left(ranks - static_cast<int>(voting_.size()));
   // A shutdown signals the ranks too, which may have stopped before the launcher could tell them.
-  return judge_end({.have_left = all_ranks_have_left(ranks),
+  return judge_end({.have_left = have_left,
                     .is_marked_unfinished = is_marked,
                     .was_told_to_end = was_a_job_cut_short_ || !told_to_end_.empty() ||
                                        (is_marked && interrupt_ != 0),
                     .has_failed = failed(),
-                    .is_in_mpi = !in_mpi_.empty(),
+                    .is_in_mpi = in_mpi_ != in_later_mpi_,
                     .may_rerun = may_rerun_ && was_a_rank_killed_,
                     .is_on_trial = is_on_trial});
 }

@@ -28,6 +28,9 @@ class Outcome {
   void note_next_program(int rank);
   /// All ranks of its Job have called leave, and agree on `end`. `may_rerun` is its LANDFALL_RERUN.
   void note_job_end(int rank, RunEnd end, bool may_rerun);
+  void note_last_vote(int rank);
+  /// The rank's job has failed.
+  void note_halt(int rank) { voting_.erase(rank); }
   void note_leave(int rank, Witness witness);
   Programs& programs() { return programs_; }
   /// A rank ended by itself, with this wait status.
@@ -45,8 +48,8 @@ class Outcome {
   void note_unheard_node() { has_unheard_node_ = true; }
   /// A rank's error was that some rank aborted the job.
   void note_abort() { was_given_up_ = true; }
-  /// The rank has called MPI_Init.
-  void note_mpi_init(int rank) { in_mpi_.insert(rank); }
+  /// The rank has called MPI_Init, perhaps in a program after the one that formed its last Job.
+  void note_mpi_init(int rank, bool is_later_program);
   void note_mpi_finalize(int rank);
   /// As in detail::promise_own_ending.
   void note_own_ending(int rank) { end_themselves_.insert(rank); }
@@ -96,12 +99,14 @@ class Outcome {
   bool has_unheard_node() const { return has_unheard_node_; }
   /// Whether any rank here ever has.
   bool has_joined_a_job() const;
-  bool is_in_a_job(int rank) const;
+  bool is_in_a_job(int rank) const { return count_jobs(rank) > 0; }
   bool has_left(int rank) const { return have_left_.contains(rank); }
   /// Whether it has yet to finalize MPI, and only the launcher can end it there.
   bool is_in_mpi(int rank) const {
     return in_mpi_.contains(rank) && !end_themselves_.contains(rank);
   }
+  /// Whether that is in such a later program, which has formed no Job.
+  bool is_in_later_mpi(int rank) const { return in_later_mpi_.contains(rank); }
   /// Whether a rank here has seen its job fail. The others then do at about the same time.
   bool has_report() const { return !have_reported_.empty(); }
   bool failed() const { return !cause_.empty(); }
@@ -125,6 +130,7 @@ class Outcome {
   };
 
   Tally tally(int rank, Witness witness) const;
+  int count_jobs(int rank) const;
 
   const JobLayout& layout_;
   std::string cause_;
@@ -144,6 +150,7 @@ class Outcome {
   bool has_unheard_node_ = false;
   std::set<int> have_left_;
   std::set<int> leaving_;
+  std::set<int> voting_;                ///< Ranks that may have left, as far as the others know.
   std::map<int, RunEnd> program_ends_;  ///< By rank, the worst of its last program's Jobs.
   std::set<int> told_to_end_;
   std::set<int> have_formed_since_asking_;
@@ -152,6 +159,7 @@ class Outcome {
   bool may_rerun_ = false;
   Programs programs_;
   std::set<int> in_mpi_;
+  std::set<int> in_later_mpi_;
   std::set<int> left_within_mpi_;
   std::set<int> end_themselves_;
   std::set<int> aborting_;

@@ -454,7 +454,8 @@ void Supervisor::begin_ending_mpi(Time now) {
 /// command. Filters hold output that a restart does not repeat, and end when their input does.
 std::vector<pid_t> Supervisor::find_program(pid_t pid, const Rank& rank,
                                             const ProcessTable& table) const {
-  const pid_t joined = gather_.joined_process(rank.number);
+  const pid_t joined =
+      outcome_.is_in_later_mpi(rank.number) ? 0 : gather_.joined_process(rank.number);
   const pid_t program = table.is_in_family(pid, joined) ? joined : pid;
   std::vector<pid_t> found;
   for (const Process& each : table.family(pid)) {

@@ -30,9 +30,9 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   target_compile_definitions(late_finalize PRIVATE _GNU_SOURCE)
   target_link_libraries(late_finalize PRIVATE PkgConfig::LATE_MPICH)
   set_target_properties(late_finalize PROPERTIES C_VISIBILITY_PRESET default)
-  add_restart_tests(mpi_endings LateFinalize LostHosts)
+  add_restart_tests(mpi_endings LateFinalize AfterAJob LostHosts)
   set_tests_properties(restart.mpi_endings.LateFinalize restart.mpi_endings.LostHosts
-                       PROPERTIES LABELS no-sanitizer PROCESSORS 2)
+                       restart.mpi_endings.AfterAJob PROPERTIES LABELS no-sanitizer PROCESSORS 2)
   set_property(TEST restart.mpi_endings.LateFinalize APPEND PROPERTY ENVIRONMENT
                MPI_PRELOAD=$<TARGET_FILE:landfall_mpi>)
 endif()

@@ -1,5 +1,5 @@
 /* An MPI program for MPICH. After MPI_Finalize, rank 1 may "die", or rank 0 "exec". With "wait",
-   its first attempt never ends.
+   its first attempt never ends, and with "abort" it gives up.
    As MPICH 5 does, it tells the launcher of MPI_Finalize only at exit. */
 
 #include <mpi.h>
@@ -47,6 +47,10 @@ int main(int argc, char** argv) {
     fputs("ready\n", stderr);
     while (strcmp(getenv("LANDFALL_RESTARTS"), "0") == 0) usleep(10000);
     MPI_Barrier(MPI_COMM_WORLD);
+  }
+  if (strcmp(argv[1], "abort") == 0) {
+    MPI_Abort(MPI_COMM_WORLD, 7);
+    fputs("has returned\n", stderr);
   }
   MPI_Finalize();
   if (rank == 0 && strcmp(argv[1], "exec") == 0) execlp("echo", "echo", "result", NULL);

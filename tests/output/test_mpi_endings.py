@@ -27,6 +27,20 @@ class LateFinalize(LaunchTest):
                                   f"{MODEL} plain | cat; {LANDFALL} finished"))
 
 
+class AfterAJob(LaunchTest):
+    def give_up(self, options):
+        job = self.launch(f"--nodes 2 {options}", *ON_ONE_MACHINE, "sh", "-c",
+                          f"{SAVER} leave say=forecast && {MODEL} abort && true")
+        self.fails(job, "MPI_Abort", status=7)
+        return job.text
+
+    def test_a_failed_mpi_program_does_not_run_it_again(self):
+        self.assertEqual(self.give_up("--max-restarts 1").count("forecast"), 2)
+
+    def test_the_launcher_ends_it_and_not_only_its_script(self):
+        self.assertNotIn("has returned", self.give_up("--checkpoint-dir saved"))
+
+
 class LostHosts(HostsTest):
     def lose(self, hosts, victim, *command):
         job = self.on_hosts(f"--hosts n[0-{hosts}] --spare-nodes 1 --max-restarts 3", *command)

@@ -3,7 +3,8 @@
      exiting_rank HOW
 
    HOW is the way in which the last rank ends after the first job, if the file "fault" exists. The
-   second job runs only if HOW begins with "between", and the first is then skipped once done. */
+   second job runs only if HOW begins with "between", and the first is then skipped once done.
+   With "unheard", some rank dies between its last vote and its word to the launcher. */
 
 #include <landfall/landfall.h>
 #include <signal.h>
@@ -11,9 +12,11 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 static const char* fault = "";
+static bool dies_unheard = false;
 
 static bool is(const char* how) { return strcmp(fault, how) == 0; }
 
@@ -38,6 +41,14 @@ static ssize_t write_results(void* cookie, const char* bytes, size_t count) {
   return write(STDOUT_FILENO, bytes, count);
 }
 
+/* The launcher first hears of a successful leave through this call. */
+/* NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's are reserved. */
+__attribute__((visibility("default"))) ssize_t send(int fd, const void* bytes, size_t count,
+                                                    int flags) {
+  if (dies_unheard && memmem(bytes, count, "left", strlen("left")) != NULL) raise(SIGKILL);
+  return sendto(fd, bytes, count, flags, NULL, 0);
+}
+
 static void require(int error) {
   if (error == 0) return;
   puts(lf_last_error()->message);
@@ -53,6 +64,7 @@ static bool run(const char* name) {
   const bool is_last = lf_rank(job) == lf_size(job) - 1;
   require(lf_set_name(job, name));
   require(lf_restore(job, &step, &state, 1, NULL));
+  die_if("between_restored");
   printf("%s goes on from %d\n", name, (int)step);
   require(lf_checkpoint(job, ++step, &state, 1));
   require(lf_leave(job));
@@ -62,6 +74,7 @@ static bool run(const char* name) {
 int main(int argc, char** argv) {
   if (argc != 2) return 2;
   atexit(handle_exit);
+  dies_unheard = strcmp(argv[1], "unheard") == 0 && rename("fault", "done") == 0;
   const bool has_second = strncmp(argv[1], "between", strlen("between")) == 0;
   const bool skips = has_second && access("done", F_OK) == 0;
   if (!skips && run("first") && rename("fault", "done") == 0) fault = argv[1];
@@ -70,6 +83,7 @@ int main(int argc, char** argv) {
   if (is("between_error")) return 3;
   if (is("_exit")) _exit(0);
   if (is("exec")) execlp("true", "true", NULL);
+  if (is("between_restored")) fputs("result of the first", fdopen(dup(STDOUT_FILENO), "w"));
   if (has_second) run("second");
   fputs("results\n", fopencookie(NULL, "w", (cookie_io_functions_t){.write = write_results}));
   return 0;

@@ -1,5 +1,6 @@
 // Kills the processes in the file "engines" once both ranks have voted to leave, and so just before
-// the engines would have ended.
+// the engines would have ended. With an argument, rank 1 dies once instead, and only the
+// destructor leaves.
 
 #include <unistd.h>
 
@@ -15,6 +16,12 @@ namespace {
 
 void await_file(const std::string& name) {
   while (!std::filesystem::exists(name)) ::usleep(100);
+}
+
+void die_once_beside_a_leaver(int rank) {
+  if (rank == 0) return std::ofstream("joined").close();
+  await_file("joined");
+  if (std::filesystem::create_directory("has died")) std::raise(SIGKILL);
 }
 
 class Killer final : public landfall::Bootstrap {
@@ -43,12 +50,13 @@ class Killer final : public landfall::Bootstrap {
 
 }  // namespace
 
-int main() try {
+int main(int argc, char** /*argv*/) try {
   {
     landfall::Job job(std::make_unique<Killer>());
     std::fputs("ready\n", stderr);
     await_file("engines");
-    job.leave();
+    if (argc == 1) job.leave();
+    if (argc > 1) die_once_beside_a_leaver(job.rank());
   }
   std::puts("results");
 } catch (const std::exception& error) {

@@ -88,6 +88,13 @@ class JobsInTurn(ExitTest):
         self.assertEqual((text.count("first goes on"), text.count("second goes on")), (0, 2), text)
         self.assertEqual(self.finished("--after-success"), 0)
 
+    def test_the_first_is_finished_only_once_its_results_are_flushed(self):
+        self.begin_afresh()
+        job = self.alone("between_restored")
+        self.assertEqual(job.finish(), -9)
+        self.succeeds(self.start(LANDFALL, "finished", self.dir / "first"))
+        self.assertIn("result of the first", job.text)
+
     def test_after_an_error_there_it_runs_on_the_users_word(self):
         self.begin_afresh()
         self.fails(self.launched("between_error"), status=3)
@@ -98,8 +105,28 @@ class JobsInTurn(ExitTest):
                       self.succeeds(self.launched("between_error", env={"LANDFALL_RERUN": "on"})))
 
 
-class Engines(ExitTest):
-    def test_one_that_dies_after_the_last_vote_does_not_run_the_job_again(self):
+class LastVotes(ExitTest):
+    def test_a_rank_that_dies_just_after_it_does_not_run_the_job_again(self):
+        self.begin_afresh()
+        jobs = [self.launch_node(node, "--nodes 2 --max-restarts 1", EXITER, "unheard")
+                for node in range(2)]
+        statuses = sorted(job.finish() for job in jobs)
+        text = "".join(job.text for job in jobs)
+        # The other rank's leave may fail too, and the job then restarts.
+        self.assertIn((statuses, text.count("results")), (([1, 137], 1), ([0, 0], 2)), text)
+
+    def test_a_program_does_not_go_on_from_a_destructor_that_failed_to_leave(self):
+        (self.folder / "engines").touch()
+        job = self.launch("--nodes 2 --max-restarts 1", BIN / "leaving_rank", "implicit")
+        self.assertEqual(self.succeeds(job).count("results"), 2, job.text)
+
+    def test_unless_no_restart_can_follow(self):
+        (self.folder / "engines").touch()
+        job = self.launch("--nodes 2", BIN / "leaving_rank", "implicit")
+        self.fails(job, status=137)
+        self.assertEqual(job.text.count("results"), 1, job.text)
+
+    def test_an_engine_that_dies_after_the_last_vote_does_not_run_the_job_again(self):
         job = self.launch("--nodes 2 --max-restarts 1", BIN / "leaving_rank")
         job.await_text("ready", 2)
         (self.folder / "draft").write_text(" ".join(map(str, self.processes("landfall-engine"))))
