@@ -8,6 +8,6 @@
 
 **Fix.** That time does not count while a vote is being written. After 30 s for one write, the launcher hands on its pieces and leaves.
 
-**Cost.** A machine whose `/var/tmp` hangs or turns read-only during a run is lost at the next restart, so the job needs a spare or a new launcher. To go on would leave an outdated vote there.
+**Cost.** A restart waits for the slowest disk. One that has failed [is another matter](dead-local-disk-loses-machine.md).
 
 **Test.** `restart.Records`.

@@ -1,12 +1,14 @@
 """What launchers leave on their machines for their successors, also across a reboot."""
 
+import contextlib
 import ctypes
 import os
 import shutil
+import signal
 import socket
 import subprocess
 
-from harness import LANDFALL, wait_for
+from harness import BIN, LANDFALL, wait_for
 from machines import ip, main_in_a_sandbox
 from test_returns import SAVER, ReturnsTest
 
@@ -90,7 +92,7 @@ class AllKilled(ReturnsTest):
 
 
 class Crashes(ReturnsTest):
-    NODES, SPARES = 3, 1
+    NODES, SPARES, IDLE = 3, 1, 1
 
     def outlive(self, nodes, spares, *machines):
         self.NODES, self.SPARES = nodes, spares
@@ -124,6 +126,41 @@ class Crashes(ReturnsTest):
         self.boot(1, "--max-restarts 2 --startup-timeout 1s", SAVER)
         self.launchers[1].finish()
         self.assertNotIn(b"original", b"".join(votes()))
+
+    def start_on_disks_that_fail(self, *machines):
+        """Their launchers can then neither write nor remove their votes."""
+        if BIN.is_relative_to("/var/tmp"):
+            self.skipTest("the programs are in /var/tmp")
+        subprocess.run("mount -t tmpfs -o size=4m tmpfs /var/tmp".split(), check=True)
+        self.addCleanup(subprocess.run, "umount --lazy /var/tmp".split(), check=True)
+        self.start_job(words=1000, options="--grace 1s")
+
+        def votes(folder):
+            return [note for machine in machines for note in self.notes(self.PORT, folder, machine)
+                    if "-vote-" in note.name]
+        wait_for(lambda: [note.read_bytes() for note in votes("/dev/shm")] ==
+                 [note.read_bytes() for note in votes("/var/tmp")], "the votes to reach the disk")
+        for machine, note in zip(machines, votes("/var/tmp")):
+            keeper = self.processes("landfall-keeper", machine=machine)[0]
+            subprocess.run(f"nsenter -t {keeper} -m mount -o bind,ro /var/tmp /var/tmp".split(),
+                           check=True)
+            os.truncate(note, 0)
+        with contextlib.suppress(OSError), open("/var/tmp/filler", "wb") as filler:
+            filler.write(bytes(4 << 20))
+
+    def test_of_all_disks_keep_no_rank_from_being_restarted(self):
+        self.NODES, self.SPARES = 2, 0
+        self.start_on_disks_that_fail(0, 1)
+        self.signal_all(0, signal.SIGKILL, "saving_rank")
+        self.all_restore()
+        self.assertIn("it goes on without", self.text)
+
+    def test_of_a_disk_and_of_another_machine_need_only_the_others_votes(self):
+        self.NODES, self.SPARES = 3, 2
+        self.start_on_disks_that_fail(1)
+        self.kill(2)
+        self.all_restore()
+        self.assertIn("it goes on without", self.text)
 
     def test_nor_a_spare_that_lives(self):
         self.outlive(2, 1, 1, 2)

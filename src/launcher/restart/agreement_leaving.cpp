@@ -187,7 +187,7 @@ void AttemptAgreement::wait_to_leave() {
 /// Of two nodes, the reboot of one may take a vote that the other needs. If nobody else knows of
 /// their attempt, the leaver's successor cannot use the vote without this launcher.
 Voters AttemptAgreement::list_proxies() const {
-  if (last_members_.size() != 2) return {};
+  if (last_members_.size() != 2 || self_.history.ballot <= renounced_at_) return {};
   const Status& other = roster_[last_members_[1 - self_.history.place].id()].status;
   const auto is_a_third = [&](std::uint64_t heir) {
     return heir != 0 && heir != self_.incarnation;

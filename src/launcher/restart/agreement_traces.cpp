@@ -1,8 +1,11 @@
 // What outlasts a launcher on its machine: the trace of its run, and the record of its vote.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "base/hash.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 
 namespace landfall {
@@ -17,9 +20,52 @@ constexpr Duration kLongestRecording = std::chrono::seconds(30);
 }  // namespace
 
 void AttemptAgreement::note_recorded(const Vote& vote) {
-  if (std::exchange(self_.recorded, vote) == vote) return;
+  if (std::exchange(on_disk_, vote) != vote) has_lost_disk_ = false;
+  const Vote& recorded = has_lost_disk_ && is_old_record_enough() ? self_.vote : vote;
+  if (std::exchange(self_.recorded, recorded) == recorded) return;
   has_news_ = true;
   recorded_at_ = awake_;
+}
+
+/// Attempts of the same members under the same roll are as good as one: a successor's vote counts
+/// only beside one of them, and each knows of all those attempts.
+bool AttemptAgreement::is_old_record_enough() const {
+  const Vote& vote = self_.vote;
+  return on_disk_.run == vote.run && on_disk_.started >= same_members_since_ &&
+         plan_.ballot == vote.accepted && vote.accepted < on_disk_.accepted + kUnrecordedBallots &&
+         self_.roll->electorates.size() == 1 && on_disk_.roll == self_.roll->version() &&
+         on_disk_.proxy == vote.proxy;
+}
+
+bool AttemptAgreement::do_without_disk() {
+  has_lost_disk_ = true;
+  note_recorded(Vote(on_disk_));
+  if (self_.is_recorded()) return true;
+  CastVotes others;
+  for (const auto& [id, peer] : roster_.all()) {
+    if (peer.is_present && id != self_.id() && !peer.status.is_leaving && peer.status.is_recorded())
+      others.emplace(id.launcher, peer.status.vote_in(self_.run));
+  }
+  if (self_.run == 0 || self_.is_leaving || !missing_votes(*self_.roll, others).empty())
+    return false;
+  renounce_vote();
+  return true;
+}
+
+/// The old vote stays as the disk has it, and is a successor's. So no plan may start that counted
+/// it. The new one is never written there, and gets on the roll as a newcomer's does.
+void AttemptAgreement::renounce_vote() {
+  self_.vote.id = hash_of(self_.incarnation, self_.vote.id);
+  self_.proxies.clear();
+  renounced_at_ = self_.ballot;
+  note_recorded({});
+  note_failure(fmt::format("launcher {} cannot write its vote", self_.launcher));
+  if (self_.phase == LauncherPhase::accepted) {
+    abandoned_.push_back(plan_);
+    enter(LauncherPhase::idle);
+  } else if (self_.phase == LauncherPhase::idle) {
+    self_.tag = 0;
+  }
 }
 
 /// The plan gets that time too, since the next would only have to be recorded again.
@@ -32,6 +78,12 @@ void AttemptAgreement::await_records() {
     if (status.outlook.awaits_record) record_awaited_at_ = awake_;
   }
   self_.outlook.awaits_record = awaits;
+}
+
+bool AttemptAgreement::is_record_awaited() const {
+  const bool lends = self_.phase == LauncherPhase::idle && loan_ && loan_->plan.tag == self_.tag;
+  return !self_.is_recorded() &&
+         (lends || self_.phase == LauncherPhase::accepted || self_.phase == LauncherPhase::running);
 }
 
 bool AttemptAgreement::has_hung_disk() const { return awake_ - recorded_at_ > kLongestRecording; }

@@ -94,7 +94,11 @@ class AttemptAgreement {
   void note_displaced(const LauncherId& id) { roster_.dismiss(id); }
   /// As in Status.
   void note_lost_name() { self_.has_lost_name = true; }
+  /// Only of the vote with the id that it has now.
   void note_recorded(const Vote& vote);
+  /// The vote cannot be recorded, and no rank runs here. Returns whether the job can go on all the
+  /// same. If the vote has a new id then, it must not be written to the disk.
+  bool do_without_disk();
   /// The whole job is to end.
   void note_interrupt(const std::string& cause);
   /// About the probe_targets() since the last receive().
@@ -159,6 +163,8 @@ class AttemptAgreement {
   bool leaves_trace() const;
   /// Whether it has left so that a run with a checkpoint would not begin afresh.
   bool has_refused_lost_run() const;
+  /// Whether a plan or its ranks may be waiting for the vote to be recorded.
+  bool is_record_awaited() const;
   /// Whether attempts have waited too long for the vote to be recorded.
   bool has_hung_disk() const;
   /// What launchers with other run ids are told of this run.
@@ -294,6 +300,8 @@ class AttemptAgreement {
   void follow_refusal(const Status& peer);
   void keep_trace();
   void await_records();
+  bool is_old_record_enough() const;
+  void renounce_vote();
   bool has_disk(const Launchers& idle) const;
   void heed_traces(Prospect& first) const;
 
@@ -324,6 +332,11 @@ class AttemptAgreement {
   /// dead.
   std::map<std::uint64_t, std::uint32_t> holders_;
   std::uint32_t member_since_ = 0;  ///< It was in every attempt from this ballot to its last.
+  /// The members of the attempt with this ballot have since accepted plans only all together.
+  std::uint32_t same_members_since_ = 0;
+  std::uint32_t renounced_at_ = 0;  ///< Its ballot when it gave up its vote.
+  Vote on_disk_;
+  bool has_lost_disk_ = false;
   std::uint64_t steps_ = 0;
   double pace_ = 0;       ///< In steps a second.
   double best_pace_ = 0;  ///< Since its node last moved.

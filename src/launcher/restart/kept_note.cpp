@@ -133,7 +133,8 @@ void KeptNote::copy_to_disk() try {
 
 void KeptNote::await_sync(std::chrono::milliseconds longest) {
   if (!sync_.valid() || sync_.wait_for(longest) != std::future_status::ready) return;
-  if (sync_.get()) {
+  has_failed_ = !sync_.get();
+  if (!has_failed_) {
     synced_ = syncing_;
     return;
   }

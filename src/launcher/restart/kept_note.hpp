@@ -32,6 +32,8 @@ class KeptNote {
   void write(std::string text);
   /// Never waits, and is called again until the disk has the text.
   void copy_to_disk();
+  /// Whether the last copy that has ended did.
+  bool has_failed() const { return has_failed_; }
   /// After a crash now, a successor would find one of these. The older comes first.
   std::array<std::string_view, 2> may_be_on_disk() const { return {synced_, syncing_}; }
 
@@ -53,6 +55,7 @@ class KeptNote {
   std::string synced_;
   std::string syncing_;
   std::future<bool> sync_;
+  bool has_failed_ = false;
   bool is_from_disk_ = false;
   bool is_from_container_ = false;
   bool is_written_ = false;  ///< Until then, a text from the disk stays out of shared memory.

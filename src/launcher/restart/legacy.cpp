@@ -18,6 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kCannotWrite = "cannot write this launcher's vote to /var/tmp";
 constexpr Duration kLookPeriod = std::chrono::seconds(1);
 
 /// A reboot changes none of this, and a copy of the machine has other cards.
@@ -102,24 +103,40 @@ void Legacy::keep(const RunTrace& trace) {
   trace_.copy_to_disk();
 }
 
+void Legacy::do_without_disk(AttemptAgreement& agreement) {
+  const std::uint64_t id = agreement.status().vote.id;
+  if (agreement.do_without_disk()) {
+    has_renounced_ |= agreement.status().vote.id != id;
+    if (!std::exchange(has_warned_, true))
+      log_without_waiting(format_log_line("{}; it goes on without", kCannotWrite));
+  } else if (agreement.has_hung_disk() && !std::exchange(has_given_up_, true)) {
+    log_without_waiting(format_log_line("{}; it ends as at a shutdown", kCannotWrite));
+    ::kill(::getpid(), SIGTERM);
+  }
+}
+
 void Legacy::advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_started, Time now) {
   const Status& status = agreement.status();
   const auto find_recorded = [&] {
     for (const std::string_view text : vote_.may_be_on_disk()) {
-      if (const Vote each = vote_in(text); each.run == status.vote.run) return each;
+      if (const Vote each = vote_in(text); each.run == status.vote.run && each.id == status.vote.id)
+        return each;
     }
     return Vote{};
   };
-  if (status.vote.run != 0) vote_.write(text_of(status.vote) + machine_);
+  const auto write_vote = [&] {
+    if (status.vote.run != 0) vote_.write(text_of(status.vote) + machine_);
+  };
+  write_vote();
   // Once the vote is on the disk, attempts wait for that. The first need not.
   const bool has_begun =
       have_ranks_started || (status.run != 0 && status.phase == LauncherPhase::idle);
-  if (has_begun || find_recorded().run != 0) vote_.copy_to_disk();
+  if (!has_renounced_ && (has_begun || find_recorded().run != 0)) vote_.copy_to_disk();
   agreement.note_recorded(find_recorded());
-  if (agreement.has_hung_disk() && !std::exchange(has_given_up_, true)) {
-    log_without_waiting(
-        format_log_line("cannot write this launcher's vote to /var/tmp; it ends as at a shutdown"));
-    ::kill(::getpid(), SIGTERM);
+  if (!have_ranks_started && agreement.is_record_awaited() &&
+      (vote_.has_failed() || agreement.has_hung_disk())) {
+    do_without_disk(agreement);
+    write_vote();
   }
 
   if (now >= next_look_ || !trace_.text().starts_with(line_of(status.trace))) {

@@ -16,7 +16,8 @@ class Legacy {
   Vote vote() const;
   RunTrace trace() const;
 
-  /// Before any other launcher hears the agreement's status. Raises SIGTERM if the disk has hung.
+  /// Before any other launcher hears the agreement's status. Raises SIGTERM if the disk has hung,
+  /// and the job cannot do without it.
   void advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_started, Time now);
   /// Before a checkpoint can be confirmed.
   void keep(const RunTrace& trace);
@@ -24,6 +25,7 @@ class Legacy {
   void close(const AttemptAgreement& agreement);
 
  private:
+  void do_without_disk(AttemptAgreement& agreement);
   std::string line_of(const RunTrace& trace) const;
 
   KeptNote vote_;  ///< A Vote, and then the machine.
@@ -32,6 +34,8 @@ class Legacy {
   std::uint64_t token_;    ///< A hash. It stays out of the names of files, which other users see.
   std::string directory_;  ///< Packed.
   Time next_look_;         ///< At the directory.
+  bool has_warned_ = false;
+  bool has_renounced_ = false;  ///< The vote that is on the disk.
   bool has_given_up_ = false;
 };
 

@@ -32,6 +32,9 @@ struct Vote {
   bool operator==(const Vote&) const = default;
 };
 
+/// A vote on a disk that has failed lags by fewer ballots than this.
+inline constexpr std::uint32_t kUnrecordedBallots = 1000;
+
 /// The ids of votes, by launcher.
 using Voters = std::map<int, std::uint64_t>;
 

@@ -48,6 +48,13 @@ foreach(variant IN ITEMS general twins "general;--followers;--shutdowns")
   set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
 endforeach()
 
+foreach(variant IN ITEMS twins "twins;--shutdowns")
+  string(REPLACE ";--" . name "restart.simulator.dead_disks.${variant}")
+  add_test(NAME ${name} COMMAND simulate-restarts --disks --dead-disks --theme ${variant}
+                                --seed 1200 --count $<IF:$<CONFIG:Sanitize>,8,200>)
+  set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+endforeach()
+
 # A holder that only the planner misses, and pieces that are on their way to successors.
 add_test(NAME restart.simulator.disks.unheard_holder COMMAND simulate-restarts --disks --seed 248)
 foreach(seed 403 1123)
@@ -170,6 +177,9 @@ plant_in_launcher(successors_are_not_awaited "P8: a job that could" agreement_le
 # These show only where machines have disks.
 plant_in_launcher(traces_are_ignored "P8: began afresh" agreement_traces.cpp
                   "if (names.empty()) return" "if (true) return" --disks)
+plant_in_launcher(any_old_record_is_enough "P8: (two attempts|restored|began afresh after)"
+                  agreement_traces.cpp "has_lost_disk_ && is_old_record_enough()" "has_lost_disk_"
+                  --disks --dead-disks --theme twins --seed 1200)
 
 # These show only where machines are slow, or ranks hang.
 plant_in_launcher(useless_moves_are_repeated "move: one that" agreement_pace.cpp

@@ -23,11 +23,31 @@ std::shared_ptr<const Status> World::as_received(const Status& status) const {
   return std::make_shared<Status>(*read);
 }
 
+void World::fail_to_write(Machine& machine) {
+  landfall::AttemptAgreement& agreement = machine.launcher->agreement;
+  const Status& status = agreement.status();
+  const bool is_its_own = machine.vote_on_disk.id == status.vote.id;
+  agreement.note_recorded(is_its_own ? machine.vote_on_disk : landfall::Vote{});
+  machine.has_input = true;
+  const Program* program = machine.launcher->program;
+  if (!agreement.is_record_awaited() || (program != nullptr && program->has_joined())) return;
+  if (!agreement.do_without_disk() && agreement.has_hung_disk()) {
+    agreement.note_shutdown();
+    if (program != nullptr) fail_ranks(machine, "its disk has failed");
+  }
+  if (is_its_own && machine.vote_on_disk.id != status.vote.id)
+    trace("launcher {} gives up its vote", machine.rank);
+}
+
 void World::write_to_disk(Machine& machine) {
   Launcher& launcher = *machine.launcher;
   machine.has_seen_checkpoint |= launcher.program != nullptr && launcher.program->commits() > 0;
+  if (disks_fail_ && !must_succeed_ && vote_dice_.chance(0.01)) launcher.has_dead_disk = true;
+  if (launcher.has_dead_disk) return fail_to_write(machine);
   const double speed = launcher.agreement.status().incarnation % 4 == 0 ? 0.05 : 0.8;
   if (vote_dice_.chance(speed)) machine.vote_on_disk = machine.record;
+  const bool is_renounced = disks_fail_ && machine.vote_on_disk.id != machine.record.id;
+  if (is_renounced) machine.vote_on_disk = machine.record;
   machine.has_input |= launcher.agreement.status().recorded != machine.vote_on_disk;
   launcher.agreement.note_recorded(machine.vote_on_disk);
 }

@@ -25,6 +25,8 @@ int main(int argc, char** argv) {
   app.add_flag("--followers", has_followers, "Let only some launchers be coordinators");
   app.add_flag("--shutdowns", has_shutdowns, "Also tell several launchers at once to end");
   app.add_flag("--disks", has_disks, "Give machines local disks, and some jobs a folder");
+  bool disks_fail = false;
+  app.add_flag("--dead-disks", disks_fail, "Let those disks fail")->needs("--disks");
   app.add_option("--seed", first, "The first schedule");
   app.add_option("--count", count, "How many schedules");
   std::string sought;
@@ -38,16 +40,18 @@ int main(int argc, char** argv) {
   long attempts = 0;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
-      const restart_sim::Result result = restart_sim::World(themes.at(theme), has_followers,
-                                                            has_shutdowns, has_disks, seed, traces)
-                                             .run();
+      restart_sim::World world(themes.at(theme), has_followers, has_shutdowns, has_disks, seed,
+                               traces);
+      if (disks_fail) world.let_disks_fail();
+      const restart_sim::Result result = world.run();
       successes += result.succeeded ? 1 : 0;
       faults += result.faults;
       attempts += result.attempts;
     } catch (const restart_sim::Violation& violation) {
-      fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{}{} --trace)\n",
+      fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{}{}{} --trace)\n",
                  violation.what(), theme, seed, has_followers ? " --followers" : "",
-                 has_shutdowns ? " --shutdowns" : "", has_disks ? " --disks" : "");
+                 has_shutdowns ? " --shutdowns" : "", has_disks ? " --disks" : "",
+                 disks_fail ? " --dead-disks" : "");
       if (std::string_view(violation.what()).starts_with(sought)) return 1;
       has_failed = true;
     }

@@ -160,7 +160,49 @@ TEST(Records, OfEachVoteAreAwaitedByThePlanAndByItsRanks) {
   EXPECT_TRUE(job.launchers[0].has_settled_votes());
 }
 
+TEST(Records, OnADeadDiskDoForTheSameMembers) {
+  Job job(5, false, 2, 0);
+  AttemptAgreement& voter = job.launchers[1];
+  const Vote on_disk = voter.status().vote;
+  voter.note_recorded(on_disk);
+  for (const int rank : {0, 1}) job.fail(rank);
+  for (int write = 0; write < 3; ++write) {
+    job.run_for(1s);
+    ASSERT_TRUE(voter.do_without_disk());
+  }
+  EXPECT_TRUE(job.launchers[0].has_settled_votes());
+  EXPECT_EQ(voter.status().vote.id, on_disk.id);
+}
+
+TEST(Records, OnADeadDiskAreGivenUpIfTheOthersHaveTheVotes) {
+  Job job(5, false, 3, 2);
+  AttemptAgreement& member = job.launchers[1];
+  const Vote on_disk = member.status().vote;
+  member.note_recorded(on_disk);
+  job.kill(2);
+  for (const int rank : {0, 1})
+    job.fail(rank, {.stored = kSaved, .holdings = {{kSaved.id, rank, {rank, rank + 1}}}});
+  job.run_for(5s);
+  ASSERT_TRUE(member.do_without_disk());
+  job.run_for(10s);
+  EXPECT_TRUE(job.launchers[0].has_settled_votes());
+  EXPECT_EQ(job.phase(1), LauncherPhase::running);
+  EXPECT_EQ(member.plan().lenders.size(), 1);
+  EXPECT_FALSE(is_on(*member.status().roll, 1, on_disk.id));
+}
+
 // These show the README's known issues.
+
+TEST(KnownIssues, ADeadDiskStopsAChangeOfMembersThatNeedsItsVote) {
+  Job job(5, false, 2, 1);
+  AttemptAgreement& survivor = job.launchers[1];
+  survivor.note_recorded(survivor.status().vote);
+  job.kill(0);
+  job.fail(1);
+  job.run_for(40s);
+  ASSERT_TRUE(survivor.has_hung_disk());
+  EXPECT_FALSE(survivor.do_without_disk());
+}
 
 /// Launcher 1 is only cut off, and goes on with a twin of launcher 0.
 Job pair_that_is_cut_in_two() {

@@ -48,6 +48,7 @@ struct Launcher {
   bool was_caught_up = false;
   landfall::LauncherId heir{};  ///< It has taken the pieces, though its answer may be lost.
   std::map<std::pair<int, int>, landfall::LauncherId> occupants{};  ///< By machine and node rank.
+  bool has_dead_disk = false;
 };
 
 struct Machine {
@@ -104,6 +105,8 @@ class World {
   /// have a folder, and statuses are encoded.
   World(Theme theme, bool has_followers, bool has_shutdowns, bool has_disks, std::uint64_t seed,
         bool traces);
+  /// With disks: now and then one takes no more writes until its launcher ends.
+  void let_disks_fail() { disks_fail_ = true; }
   Result run();
 
  private:
@@ -178,6 +181,7 @@ class World {
   // In disks.cpp.
   landfall::AttemptRules rules_for_launcher();
   std::shared_ptr<const Status> as_received(const Status& status) const;
+  void fail_to_write(Machine& machine);
   void write_to_disk(Machine& machine);
   void reboot(Machine& machine);
   void strike_most_machines();
@@ -187,6 +191,7 @@ class World {
   bool has_followers_;
   bool has_shutdowns_;
   bool has_disks_;
+  bool disks_fail_ = false;
   JobFolderModel folder_;
   Dice dice_;
   Dice outage_dice_;  ///< Its own, so that other schedules stay as they are.
