@@ -12,4 +12,6 @@
 
 **Not built.** Followers could copy the run from their guides. But new launchers would then pass a run that has ended to each other for ever.
 
+**Cost.** An heir that is interrupted exits only once it has handed on its pieces.
+
 **Tests.** `restart.Interrupts`.

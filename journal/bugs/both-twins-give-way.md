@@ -9,4 +9,6 @@ the job failed for want of that node.
 
 **Fix.** No launcher refuses a twin. The two hear each other, and one order says which of them leaves.
 
+**Cost.** None.
+
 **Test.** `restart.twins.Rivals`. It is a race, and showed in four runs of six.

@@ -10,4 +10,6 @@ it holds. For the same reason a restart fails if it needs the checkpoint of one 
 
 **Fix.** [Both twins are heard](../hearing-twins.md). A plan takes the one with the pieces, and the other lends its vote.
 
+**Cost.** Each twin has its own connections, and a plan may wait 3 s for the old one.
+
 **Test.** `restart.twins.OldHolders` and `Lenders`, `restart.LentVotes`, and the planted bug `only_one_twin_is_asked`.

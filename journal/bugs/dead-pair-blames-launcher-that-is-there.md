@@ -8,4 +8,6 @@
 
 **Fix.** If some hear a missing launcher and others do not, the line says "launcher 2 did not hear launcher 1".
 
+**Cost.** None.
+
 **Test.** `restart.data_network.PartedLaunchers`.

@@ -9,4 +9,6 @@ finished within `--grace`. No launcher exited with 0: "the launcher of node 1 is
 
 **Fix.** A twin has a line of its own, so the attempt does not notice it.
 
+**Cost.** None.
+
 **Test.** `restart.twins.Finishers`.

@@ -13,6 +13,8 @@ that has been in every attempt since the origin may call a checkpoint lost befor
 
 To keep the old id in a restore was ruled out on paper: the next plan must know whether every member has stored the copy. Equal steps prove nothing, since a step is only a label.
 
+**Cost.** If no launcher has been in every attempt since the origin, a loss is reported only after `--startup-timeout`.
+
 **Test.** `restart.twins.EarlierHolders`, and the planted bug `copies_have_no_origin`. The simulator's judge of losses now goes by the pieces' contents, and not by their ids.
 It objected to two of 168,000 schedules before the fix. One of those stays (seed 152746), and cannot be helped: all members had stored a later checkpoint, so no survivor can know that it was never confirmed.
 

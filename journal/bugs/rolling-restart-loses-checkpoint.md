@@ -19,4 +19,6 @@ Now every launcher with the run's id counts, the last ones wait for a successor 
 
 The tester also saw a new spare that alone had met the old run. It held the members back until it gave up, and they then began afresh. Such a spare now counts as missing.
 
+**Cost.** The last launchers wait 3 s for a successor, unless all were told to end at once.
+
 **Tests.** `restart.shutdowns.Rolling`, `restart.simulator.rolling`, `restart.planted.successors_are_not_awaited` and `restart.Shutdowns`.

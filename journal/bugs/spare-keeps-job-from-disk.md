@@ -13,4 +13,6 @@ The record has since got a [copy on the local disk](pair-does-not-outlive-reboot
 
 **What is left.** If no member's machine has kept its record, the job fails as before, and a new run goes on from the disk.
 
+**Cost.** None.
+
 **Tests.** `restart.returns.LoneSpares`, `restart.traces.Crashes`, `restart.LoneSpares` and `simulate-restarts --disks`.

@@ -9,4 +9,6 @@
 **Fix.** Unless a member stays, it waits for those that it hears, for at most their grace. If all ranks have left, the job fails everywhere at once. If some have not, it hands on its pieces as usual.
 Where only spares and new launchers are left to restart, the line now gives that as its cause, which was empty.
 
+**Cost.** Such a launcher may exit later by the others' grace.
+
 **Tests.** `restart.Shutdowns.*` and `restart.shutdowns.Pairs`.

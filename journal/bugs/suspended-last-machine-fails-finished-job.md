@@ -6,4 +6,6 @@
 
 **Fix.** Launchers name it, and go on waiting.
 
+**Cost.** Launchers also wait for one that was killed [behind a proxy that stays open](half-closing-proxy-loses-failure.md).
+
 **Test.** `launch.rendezvous.Endings`.

@@ -6,4 +6,6 @@
 
 **Fix.** Such a call names [the run that it is for](trace-misses-restarted-launcher.md).
 
+**Cost.** None.
+
 **Test.** `restart.traces.AllKilled`.

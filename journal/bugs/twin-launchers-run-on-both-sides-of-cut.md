@@ -16,4 +16,6 @@ one would hold that rank's connection and keep the successor out, and a job whos
 **Fixed** in 0.5.0. Processes vote, not node ranks, and a restart needs a majority of the [votes](../votes.md). Of two nodes that are cut in half,
 only the side with the old launcher 1 goes on, unless the operator vouches for the other.
 
+**Cost.** A job that has lost most of its votes needs `--predecessor-is-dead`.
+
 **Test.** `restart.twins`, `restart.simulator.twins` and `restart.model_of_votes`.

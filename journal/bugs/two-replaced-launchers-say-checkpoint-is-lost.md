@@ -9,4 +9,6 @@ old two ended with "the checkpoint is lost", and not with "the job's outcome is 
 
 **Fix.** A launcher says that the outcome is unknown if those that have only fallen silent hold a majority of the votes.
 
+**Cost.** None.
+
 **Test.** `restart.twins.ReplacedPairs`.

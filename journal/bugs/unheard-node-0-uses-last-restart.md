@@ -11,6 +11,8 @@ the attempt, but not for launcher 1 to hear from node 0. Launchers 0 and 2 give 
 **Fix.** A launcher that started no rank, and does not hear node 0, excuses the attempt itself: no job can have formed without its ranks.
 One whose ranks saw silence waits for any member that another launcher hears.
 
+**Cost.** None.
+
 **Test.** `restart.LastRestart`, two schedules in virtual time. Both failed with the same words before.
 On real processes, load alone did not show it in 40 runs, 20 at a time on one core. With launcher 0 stopped for 1.5 s at that moment, 7 runs of 8
 failed before the fix, and none after it.
