@@ -1,11 +1,13 @@
-# A reused inode hides lost Fortran output
-
-**Open.** No fix was tried.
+# A reused inode hid lost Fortran output
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A cut file is packed by `gzip`, and a scratch file gets its inode. The checkpoint is confirmed.
+**How it showed.** A cut file was packed by `gzip`, and a scratch file got its inode. The checkpoint was confirmed.
 
-**Cause.** The watch knows a file only by device and inode, so the scratch file's deletion excuses the failure.
+**Cause.** The watch knew a file only by device and inode, so the scratch file's deletion excused the failure.
 
-**Test.** None.
+**Fix.** [It learns of the removal](removed-fortran-file-ends-job.md), and takes no later file for that one.
+
+**Cost.** None beyond that fix's. It needs an inotify instance, and a removal on the same machine.
+
+**Test.** `restart.dropped.Fortran`, on a file system that reuses inodes, as ext4 does.

@@ -262,8 +262,10 @@ std::optional<std::string> flush_and_remove_held(std::vector<WrittenUnit>& units
   return loss;
 }
 
+using Choice = std::function<void(std::vector<WrittenUnit>&)>;
+
 std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage& image,
-                                          std::vector<WrittenUnit>& seen) {
+                                          const Choice& choose, std::vector<WrittenUnit>& seen) {
   const Call inquire = calls.inquire;
   const Call flush = calls.flush;
 
@@ -289,6 +291,7 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
     return "cannot flush Fortran's units, since it does not know this version of libgfortran";
   }
   seen.insert(seen.end(), units->begin(), units->end());
+  choose(*units);
   std::optional<std::string> loss = flush_and_remove_held(*units);
   const auto note = [&](const WrittenUnit& unit, int error) {
     if (error == 0 || loss) return;
@@ -328,9 +331,7 @@ std::optional<std::string> flush_units_of(const Calls& calls, const FortranImage
   return loss;
 }
 
-}  // namespace
-
-std::optional<std::string> flush_fortran() try {
+std::optional<std::string> flush_chosen(const Choice& choose) try {
   const Calls offered = std::exchange(offered_calls, {});
   std::optional<std::string> first_loss;
   std::vector<WrittenUnit> units;
@@ -339,13 +340,34 @@ std::optional<std::string> flush_fortran() try {
     std::optional<DestructorsHeldBack> held_back;
     if (is_ready) watch_writes(image);
     if (!is_ready) held_back.emplace(image);
-    const std::optional<std::string> loss = flush_units_of(calls_of(image, offered), image, units);
+    const std::optional<std::string> loss =
+        flush_units_of(calls_of(image, offered), image, choose, units);
     if (!first_loss) first_loss = loss;
   });
   const std::optional<std::string> earlier_loss = take_failed_write(units);
   return first_loss ? first_loss : earlier_loss;
 } catch (const Error& error) {
   return error.what();
+}
+
+}  // namespace
+
+std::optional<std::string> flush_fortran() {
+  return flush_chosen([](std::vector<WrittenUnit>&) {});
+}
+
+bool flush_fortran_at_end(pid_t waiter, BusyUnits busy) {
+  bool has_skipped = false;
+  flush_chosen([&](std::vector<WrittenUnit>& units) {
+    for (WrittenUnit& unit : units) unit.is_held |= is_held_by(unit, waiter);
+    std::erase_if(units, [&](const WrittenUnit& unit) {
+      if (unit.is_held || !is_in_statement(unit)) return false;
+      if (!needs_flush(unit)) return true;
+      has_skipped = busy == BusyUnits::skip;
+      return has_skipped;
+    });
+  });
+  return has_skipped;
 }
 
 void watch_fortran() {

@@ -358,8 +358,10 @@ bool was_last_read(const WrittenUnit& unit) {
          !(memory.copy(now.stream, &stream, sizeof stream) && is_dirty_file(stream));
 }
 
-bool is_in_statement(const WrittenUnit& unit) {
-  return lock_held_by(MemoryReader(), unit.address, kAnyThread) != 0;
+bool is_in_statement(const WrittenUnit& unit) { return is_held_by(unit, kAnyThread); }
+
+bool is_held_by(const WrittenUnit& unit, pid_t thread) {
+  return lock_held_by(MemoryReader(), unit.address, thread) != 0;
 }
 
 void unlock_if_held(const WrittenUnit& unit) { unlock_own(MemoryReader(), unit.address); }

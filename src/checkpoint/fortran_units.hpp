@@ -47,6 +47,8 @@ bool was_last_read(const WrittenUnit& unit);
 /// Whether any thread is within a statement on the unit.
 bool is_in_statement(const WrittenUnit& unit);
 
+bool is_held_by(const WrittenUnit& unit, pid_t thread);
+
 /// A FLUSH that meets the error of an asynchronous transfer leaves its unit locked.
 void unlock_if_held(const WrittenUnit& unit);
 

@@ -14,7 +14,7 @@ namespace landfall {
 /// The image must stay loaded during the call.
 void watch_writes(const FortranImage& image);
 
-/// Describes a failure since the last call, unless it was mended, or Fortran has deleted its file.
+/// Describes a failure since the last call, unless it was mended, or its file was discarded.
 /// An object that has libgfortran linked into it also writes on its own account, so there only
 /// `units` count.
 std::optional<std::string> take_failed_write(std::span<const WrittenUnit> units);

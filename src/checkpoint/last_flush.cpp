@@ -1,6 +1,7 @@
 #include "landfall/last_flush.hpp"
 
 #include <stdio_ext.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <cstdio>
@@ -45,9 +46,9 @@ void flush_all(bool keep) {
 }
 
 /// In a thread that is left behind if it takes too long. Without a thread it takes that risk.
-std::future<void> begin_aside(void (*flush)()) {
-  const auto task = std::make_shared<std::packaged_task<void()>>(flush);
-  std::future<void> done = task->get_future();
+auto begin_aside(auto flush) {
+  const auto task = std::make_shared<std::packaged_task<decltype(flush())()>>(flush);
+  auto done = task->get_future();
   try {
     start_quiet_thread([task] { (*task)(); }).detach();
   } catch (const Error&) {
@@ -68,7 +69,15 @@ void detail::flush_within(std::chrono::milliseconds patience) noexcept try {
 }
 
 void detail::flush_fortran_within(std::chrono::milliseconds patience) noexcept try {
-  begin_aside([] { flush_fortran(); }).wait_for(patience);
+  static std::atomic<bool> has_waited_in_vain = false;
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  const auto begin = [waiter = ::gettid()](BusyUnits busy) {
+    return begin_aside([=] { return flush_fortran_at_end(waiter, busy); });
+  };
+  std::future<bool> has_skipped = begin(BusyUnits::skip);
+  if (has_skipped.wait_until(deadline) == std::future_status::ready && has_skipped.get() &&
+      !has_waited_in_vain)
+    has_waited_in_vain = begin(BusyUnits::await).wait_until(deadline) != std::future_status::ready;
 } catch (const std::exception&) {
   // It needs memory too.
 }

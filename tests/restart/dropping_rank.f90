@@ -48,12 +48,27 @@ program dropping_rank
       call setrlimit(RLIMIT_FSIZE, limits)
       if (how == "mended") write (unit) "two"
       record = saved()
+    else if (how == "twice" .or. how == "strays") then
+      open (newunit=unit, file="series")
+      do record = 1, merge(5, 2, how == "twice")
+        if (record == 3) call setrlimit(RLIMIT_FSIZE, limits)
+        write (unit, "(i3000)") record
+        flush (unit)
+      end do
+      record = saved()
     else
       open (newunit=unit, file="series", access="stream")
       do record = 1, 100000
         write (unit) record
       end do
-      if (how == "closed" .or. how == "renamed") close (unit)
+      if (how /= "open" .and. how /= "deleted") close (unit)
+      if (how == "removed") call execute_command_line("rm series")
+      if (how == "packed") then
+        call execute_command_line("cp series packed; rm series")
+        ! On most disks, this gets the same inode.
+        open (newunit=unit, file="scratch")
+        close (unit, status="delete")
+      end if
       if (how == "renamed") call execute_command_line("mv series whole")
       if (how == "deleted") close (unit, status="delete")
       record = saved()

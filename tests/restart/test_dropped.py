@@ -24,7 +24,8 @@ class Cxx(DroppingTest):
 class Fortran(DroppingTest):
     def test_what_libgfortran_could_not_write_ends_the_attempt(self):
         for linking, how in (("shared", "open"), ("shared", "closed"), ("shared", "within"),
-                             ("shared", "renamed"), ("shared", "stray"),
+                             ("shared", "renamed"), ("shared", "stray"), ("shared", "strays"),
+                             ("shared", "packed"),
                              ("static", "open"), ("static", "within")):
             with self.subTest(linking=linking, how=how):
                 (self.folder / "series").unlink(missing_ok=True)
@@ -35,8 +36,16 @@ class Fortran(DroppingTest):
         self.assertNotIn("restart 1", self.run_rank("shared_dropping_rank", "mended"))
         self.assertEqual((self.folder / "series").read_text(), "onetwo")
 
+    def test_unless_it_has_made_up_for_two_failures(self):
+        self.assertNotIn("restart 1", self.run_rank("shared_dropping_rank", "twice"))
+        self.assertEqual((self.folder / "series").read_text(),
+                         "".join(f"{record:3000}\n" for record in range(1, 6)))
+
     def test_unless_the_file_was_deleted(self):
         self.assertNotIn("restart 1", self.run_rank("shared_dropping_rank", "deleted"))
+
+    def test_unless_another_program_has_removed_it_unread(self):
+        self.assertNotIn("restart 1", self.run_rank("shared_dropping_rank", "removed"))
 
 
 class Unloading(DroppingTest):

@@ -254,11 +254,11 @@ set_tests_properties(shmem.mpi_finalize_after_a_death shmem.mpi_finalize_after_g
 if(LANDFALL_FORTRAN AND NOT LANDFALL_SANITIZE)
   add_executable(shmem_buffered_output buffered_output.cpp write_unit.f90)
   target_link_libraries(shmem_buffered_output PRIVATE landfall_shmem Threads::Threads)
-  set(ways idle busy computing)
-  set(patterns "Fortran from C" Fortran Fortran)
+  set(ways idle busy computing printing)
+  set(patterns "Fortran from C" Fortran Fortran "Fortran behind")
   foreach(way pattern IN ZIP_LISTS ways patterns)
     shmem_test(output_is_kept_when_${way} 0 "${pattern}" sh -c
-               "rm -rf $0 && mkdir $0 && cd $0 && \"$@\" && cat unit stream | xargs" output-${way}
+               "rm -rf $0 && mkdir $0 && cd $0 && \"$@\" && cat unit* stream | xargs" output-${way}
                ${two_nodes} -- $<TARGET_FILE:shmem_buffered_output> ${way})
   endforeach()
 endif()

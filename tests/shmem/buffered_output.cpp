@@ -10,6 +10,7 @@
 #include <thread>
 
 extern "C" void write_unit();
+extern "C" void print_result_of(int (*function)());
 
 namespace {
 
@@ -54,6 +55,12 @@ int main(int /*count*/, char** arguments) {
   write_unit();
   if (how == "idle") start_idle_thread();
   if (how == "busy") std::thread(compute).detach();
+  if (how == "printing") {
+    print_result_of([]() -> int {
+      shmem_int_atomic_set(&has_written, 1, 0);
+      compute();
+    });
+  }
   shmem_int_atomic_set(&has_written, 1, 0);
   if (how == "computing") compute();
   shmem_int_wait_until(&has_written, SHMEM_CMP_EQ, 1);
