@@ -1,11 +1,14 @@
-# After a renewal, a frame's memory may be reused before the card has read it
-
-**Open.** No fix was tried.
+# After a renewal, a frame's memory could be reused before the card had read it
 
 **Found by** an independent tester (a model).
 
-**How it shows.** In the simulator, `fabric_cuts` with seed 7700846 reports it. It has not been seen on real processes.
+**How it showed.** In the simulator, `fabric_cuts` with seed 7700846. It was never seen on real processes.
 
-**Cause.** Inferred from the trace: the completion of the frame's first write is taken after the renewal, and passes for that of the second. The peer has read the frame by then, and ignores its label. What the second write spoils would fail its checksum.
+**Cause.** A write's completion was still queued when its link was renewed. The frame went again, and the old completion passed for that of the new write.
+The rings left it to each card to hide such events. The simulated card hid only later ones. By reading, libfabric's card hid both, so real jobs were safe, but no test reached that code.
 
-**Test.** The expected failure `sim.fabric_cuts.frame_reused_too_early`.
+**Fix.** The rings number a link's connections, and ignore the outcome of a write on any but the present one. A card only hands that number back, so the simulator now runs the code that real jobs do.
+
+**Cost.** Four bytes for each write that is under way.
+
+**Test.** `unit.RingsTest.AnAbandonedWritesCompletionFreesNoCells`, `unit.RingsTest.AnAbandonedWritesFailureSparesTheNewConnection` and `sim.fabric_cuts.old_completion_frees_no_frame`.

@@ -105,7 +105,8 @@ void Fabric::depart(const Transfer& transfer) {
   Time& retry_at = source.retry_at_[{write.peer, transfer.connection}];
   if (const Fault* cut = network_.find_fabric_cut(source.node_, write.peer)) {
     if (cut->fails_writes && transfer.is_abandoned()) return;
-    if (cut->fails_writes) return source.report({Kind::failed, write.peer, write.label, "cut"});
+    if (cut->fails_writes)
+      return source.report({Kind::failed, write.peer, write.label, "cut", write.connection});
     if (retry_at <= stage_.now())
       retry_at = stage_.now() + std::clamp<Duration>(stage_.now() - transfer.posted, 10ms,
                                                      stage_.scenario.longest_retry);
@@ -133,7 +134,7 @@ void Fabric::complete(const Transfer& transfer) {
   if (write.bytes != RingLayout::kWordBytes &&
       std::memcmp(transfer.bytes.data(), &source.memory()[write.from], write.bytes) != 0)
     throw Violation("rings: node {} has changed what its card had yet to read", source.node_);
-  source.report({Kind::sent, write.peer, write.label});
+  source.report({Kind::sent, write.peer, write.label, {}, write.connection});
 }
 
 void Fabric::land(const Transfer& transfer) {

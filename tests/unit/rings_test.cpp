@@ -64,7 +64,8 @@ struct End {
     target.card.events.push_back({.label = write.label});
   }
   void complete(const FabricCard::Write& write) {
-    card.events.push_back({FabricCard::Event::Kind::sent, write.peer, write.label});
+    card.events.push_back(
+        {FabricCard::Event::Kind::sent, write.peer, write.label, {}, write.connection});
   }
   void deliver_all(End& target) {
     for (const FabricCard::Write& write : std::exchange(card.writes, {})) {
@@ -87,6 +88,11 @@ class RingsTest : public testing::Test {
   void renew() {
     writer_.rings.renew(1, writer_.now);
     writer_.pass();
+  }
+  /// The card's events are read only afterwards.
+  void renew_at_once() {
+    writer_.rings.renew(1, writer_.now);
+    writer_.rings.send({}, writer_.now);
   }
   Numbers drain() {
     Numbers all;
@@ -190,6 +196,29 @@ TEST_F(RingsTest, ARenewalRepeatsAReturnThatIsStuck) {
   renew();
   EXPECT_THAT(drain(), ElementsAre(4));
   EXPECT_EQ(reader_.card.abandoned.size(), 1);
+}
+
+TEST_F(RingsTest, AnAbandonedWritesCompletionFreesNoCells) {
+  send(5);
+  writer_.deliver_all(reader_);
+  renew_at_once();
+  const std::vector repeated = std::exchange(writer_.card.writes, {});
+  ASSERT_EQ(repeated.size(), 6);  // A greeting, four frames that fill the ring, and a return.
+  EXPECT_THAT(reader_.pass(), ElementsAre(0, 1, 2, 3));
+  reader_.deliver_all(writer_);
+  writer_.pass();
+  EXPECT_THAT(writer_.card.writes, IsEmpty());
+
+  for (const FabricCard::Write& write : repeated) writer_.complete(write);
+  EXPECT_THAT(drain(), ElementsAre(4));
+}
+
+TEST_F(RingsTest, AnAbandonedWritesFailureSparesTheNewConnection) {
+  send(1);
+  writer_.card.events.push_back({FabricCard::Event::Kind::failed, 1, 0, "no route"});
+  renew_at_once();
+  EXPECT_THAT(drain(), ElementsAre(0));
+  EXPECT_EQ(writer_.rings.failure(1), nullptr);
 }
 
 TEST_F(RingsTest, AnAbandonedWriteMayLandWhenItsLabelHasWrapped) {

@@ -18,7 +18,8 @@ class FabricCard {
     std::size_t from = 0;  ///< In this card's memory,
     std::size_t to = 0;    ///< and in the peer's.
     std::size_t bytes = 0;
-    std::uint32_t label = 0;  ///< What both ends are told. Verbs carry no more than 32 bits.
+    std::uint32_t label = 0;       ///< What both ends are told. Verbs carry no more than 32 bits.
+    std::uint32_t connection = 0;  ///< Only for this end, which is told it with the outcome.
   };
 
   struct Event {
@@ -33,6 +34,7 @@ class FabricCard {
     int peer = 0;
     std::uint32_t label = 0;
     std::string_view reason = {};  ///< Of a failure or a refusal.
+    std::uint32_t connection = 0;
   };
 
   FabricCard() = default;
@@ -54,7 +56,7 @@ class FabricCard {
   /// Opens a spare endpoint if it can. It keeps a few older ones, whose connections may be slow.
   virtual void open_spare() = 0;
   /// Like write(), but on a new connection from a spare. If that takes it, all later writes to the
-  /// peer follow. Earlier ones are no longer reported here, but may be read and land at any time.
+  /// peer follow. Earlier ones may be read, land and be reported at any time, or never.
   /// A connection that it begins `with_small_packets` passes a path that drops large ones.
   virtual bool write_anew(const Write& write, bool with_small_packets) = 0;
   /// Ends the connections that write_anew() has begun in vain.

@@ -114,7 +114,8 @@ class LibfabricCard final : public SystemCard {
     // Such as an error of connect(). Nothing was posted, and the next try connects again.
     if (result != 0 && result != -FI_EAGAIN) {
       unreported_.push_back({Event::Kind::refused, write.peer, write.label,
-                             Provider::describe_error(static_cast<int>(-result))});
+                             Provider::describe_error(static_cast<int>(-result)),
+                             write.connection});
     }
     return result == 0;
   }
@@ -139,7 +140,6 @@ class LibfabricCard final : public SystemCard {
     for (auto each = endpoints_.rbegin(); each->first > present; ++each) {
       if (!each->second.is_spare || post(write, each->first) != 0) continue;
       present = each->first;
-      std::erase_if(unreported_, [&](const Event& event) { return event.peer == write.peer; });
       return true;
     }
     return false;
@@ -180,6 +180,7 @@ class LibfabricCard final : public SystemCard {
     std::uint64_t endpoint;
     int peer;
     std::uint32_t label;
+    std::uint32_t connection;
   };
 
   void open_domain(fi_info& info) {
@@ -245,7 +246,7 @@ class LibfabricCard final : public SystemCard {
         peer, target.base + write.to, target.key, std::bit_cast<void*>(++last_ticket_));
     if (result != 0) return result;
     ++endpoint.writes;
-    posted_.emplace(last_ticket_, Posted{number, write.peer, write.label});
+    posted_.emplace(last_ticket_, Posted{number, write.peer, write.label, write.connection});
     return 0;
   }
 
@@ -270,8 +271,7 @@ class LibfabricCard final : public SystemCard {
     if (found.empty()) return;
     const Posted& write = found.mapped();
     --endpoints_.at(write.endpoint).writes;
-    if (write.endpoint == peers_[write.peer].endpoint)
-      events_.push_back({kind, write.peer, write.label, reason});
+    events_.push_back({kind, write.peer, write.label, reason, write.connection});
   }
 
   const Provider& provider_;

@@ -77,6 +77,8 @@ void Rings::on_event(const FabricCard::Event& event, Time now) {
   const int peer = event.kind == arrived ? label.sender() : event.peer;
   if (peer >= layout_.nodes() || peer == self_) return;
   Link& link = touch(peer);
+  // The same frame may be on its way again, and the card has yet to read that copy.
+  if (event.kind != arrived && event.connection != link.connection) return;
   if (event.kind == refused) {
     if (!link.has_failed) link.failure = {peer, now, std::string(event.reason)};
     return;
@@ -194,8 +196,12 @@ void Rings::greet(Link& link, Time now) {
   const Label label = Label::of_greeting(self_, link.asks);
   // If the last greeting passed and nothing after it, the path may be dropping large packets.
   const bool was_in_vain = now - link.greeted_at < kTimeToRecover;
-  if (!card_.write_anew({link.peer, 0, 0, RingLayout::kWordBytes, label.bits()}, was_in_vain))
-    return;
+  const FabricCard::Write greeting{.peer = link.peer,
+                                   .bytes = RingLayout::kWordBytes,
+                                   .label = label.bits(),
+                                   .connection = link.connection + 1};
+  if (!card_.write_anew(greeting, was_in_vain)) return;
+  link.connection = greeting.connection;
   link.greets_until = link.retry_at = {};
   link.greeted_at = now;
   link.has_failed = false;
@@ -218,8 +224,12 @@ void Rings::flush(Link& link, Time now) {
 
 FabricCard::Write Rings::to_ring(const Link& link, std::size_t offset, std::size_t bytes,
                                  Label label) const {
-  return {link.peer, layout_.mirror(self_, link.peer) + offset,
-          layout_.ring(link.peer, self_) + offset, bytes, label.bits()};
+  return {link.peer,
+          layout_.mirror(self_, link.peer) + offset,
+          layout_.ring(link.peer, self_) + offset,
+          bytes,
+          label.bits(),
+          link.connection};
 }
 
 bool Rings::write_frame(Link& link, Time now) {

@@ -51,7 +51,8 @@ class Rings {
     int peer;
     RingWriter writer;
     RingReader reader = {};
-    int unsent_writes = 0;  ///< That the card has taken.
+    std::uint32_t connection = 0;  ///< Counts the renewals.
+    int unsent_writes = 0;         ///< That the card has taken on this connection.
     Time refused_since = kNever;
     Time retry_at = {};
     bool is_listed = false;  ///< In busy_.
