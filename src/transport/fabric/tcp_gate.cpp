@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <sodium.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -73,14 +74,25 @@ bool take_key(int fd) {
   return true;
 }
 
+/// It tells a socket from a later one with the same descriptor. 0 if that is closed.
+ino_t inode_of(int fd) {
+  struct stat status = {};
+  return fstat(fd, &status) == 0 ? status.st_ino : 0;
+}
+
 void add_silent_caller(int fd) {
-  thread_local std::deque<int> callers;
-  std::erase_if(callers,
-                [&](int each) { return each == fd || key_due(each) != KeyDue::from_peer; });
-  callers.push_back(fd);
+  struct SilentCaller {
+    int fd;
+    ino_t inode;
+  };
+  thread_local std::deque<SilentCaller> callers;
+  std::erase_if(callers, [](const SilentCaller& each) {
+    return key_due(each.fd) != KeyDue::from_peer || inode_of(each.fd) != each.inode;
+  });
+  callers.push_back({fd, inode_of(fd)});
   if (callers.size() <= kMostSilentCallers) return;
   // libfabric then reads its end, and closes it.
-  if (is_guarded(callers.front())) shutdown(callers.front(), SHUT_RDWR);
+  shutdown(callers.front().fd, SHUT_RDWR);
   callers.pop_front();
 }
 
