@@ -35,7 +35,9 @@ class HomeCore {
     const CpuSet allowed = CpuSet::of_this_thread();
     if (!allowed.contains(cpu_)) return;
     CpuSet(std::vector{cpu_}).bind_this_thread();
-    allowed.bind_this_thread();
+    // The move may have waited long for that core, and somebody may have set another affinity.
+    const CpuSet now = CpuSet::of_this_thread();
+    if (now.count() == 1 && now.contains(cpu_)) allowed.bind_this_thread();
   }
 
  private:

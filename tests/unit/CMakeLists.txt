@@ -11,11 +11,19 @@ target_sources(unit_tests PRIVATE block_queue_test.cpp credit_test.cpp endpoint_
 target_sources(unit_tests PRIVATE exposed_memory_test.cpp loans_test.cpp process_memory_test.cpp)
 target_sources(unit_tests PRIVATE engine_loop_test.cpp rings_test.cpp)
 target_sources(unit_tests PRIVATE huge_pages_test.cpp vitals_test.cpp wide_sum_test.cpp)
-target_sources(unit_tests PRIVATE refused_trains_test.cpp)
-target_link_options(unit_tests PRIVATE LINKER:--wrap=sendmmsg,--wrap=setsockopt)
+target_sources(unit_tests PRIVATE refused_trains_test.cpp home_core_test.cpp)
+target_link_options(unit_tests PRIVATE LINKER:--wrap=sendmmsg,--wrap=setsockopt,--wrap=sched_setaffinity)
 target_link_libraries(unit_tests PRIVATE landfall_lane landfall_runtime GTest::gmock_main rapidcheck)
 target_sources(unit_tests PRIVATE networks_test.cpp number_test.cpp)
 target_sources(unit_tests PRIVATE ${PROJECT_SOURCE_DIR}/src/launcher/pmi/own_user.cpp)
 gtest_discover_tests(unit_tests TEST_PREFIX unit. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 300)
 target_sources(unit_tests PRIVATE arrival_clock_test.cpp)
+
+# The gate replaces five socket calls of the whole program.
+if(LIBFABRIC_FOUND)
+  add_executable(tcp_gate_tests tcp_gate_test.cpp)
+  target_link_libraries(tcp_gate_tests PRIVATE landfall_cards GTest::gtest_main)
+  gtest_discover_tests(tcp_gate_tests TEST_PREFIX unit. DISCOVERY_MODE PRE_TEST
+                       PROPERTIES LABELS unit TIMEOUT 300)
+endif()
