@@ -16,9 +16,12 @@ The same holds for the owner of [lent blocks](../copy-or-lend.md) while a lane w
 and the search for deadlocks read memory through `/proc` beside a thread that ran. The script has since passed.
 
 **What is left.** A rank that has lent blocks still waits. So does one that takes a page fault of its own: in a job of six PEs, the waiting thread stood in `lock_mm_and_find_vma`.
-For that reason the script did not become an ordinary test.
+
+**What no library can fix,** and so stays a limit of P4. An error is the return of a call, on the caller's own thread. Linux may stop that thread in a page fault at any instruction: of the
+program, of the library, or on its stack. The fault lasts until the page has come, or until the address space is free, and only a fatal signal cuts it short. No other thread can return for it.
+Locking the library's pages would only move the wait to the caller's next instruction. This does not cover the library's own waits, for the gate and for a lane. Those are the open bug.
 
 **Not tried.** A killed lane that has yet to get the lock copies nothing, so the PE need not wait for it. But the PE cannot tell that from a lane that is within its copy.
 `process_mrelease` on the killed engine would take away what such a lane copies from, but only where that is private memory.
 
-**Test.** `known.long-mmap-holds-back-error`.
+**Test.** `known.long-mmap-holds-back-error` shows the wait of a rank that has lent blocks. Its fault strikes once the `mmap` is under way, and that outlasts the test.

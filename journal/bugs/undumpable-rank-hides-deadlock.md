@@ -10,5 +10,6 @@
 
 **Not built.** The files that stay readable do not show whether a wait has a timeout, or is in shared memory. A guess from them would end healthy jobs.
 Making the process dumpable for the look would open its memory against the wish of its owner.
+A signal would show the thread's registers to a handler, but would also end its `poll` or `sleep` with `EINTR`, in every sound program that waits for long.
 
 **Test.** `known.undumpable-rank-hides-deadlock`.
