@@ -190,6 +190,14 @@ class DeadPort(LinkTest):
         self.expect_errors_within_5_s("has not answered node . on the fabric")
 
 
+class DeadPortWithoutRenewals(LinkTest):
+    def test_takes_a_detour_though_there_is_one_card(self):
+        self.start_nodes()
+        self.await_rounds()
+        self.cut()
+        self.expect_success()
+
+
 class ShortCut(LinkTest):
     def test_of_2_s_is_harmless(self):
         self.start_nodes()
@@ -277,14 +285,14 @@ class FailedWrite(LinkTest):
             self.await_rounds()
             self.addCleanup(shell, "ip link set link0 up")
             shell("ip link set link0 down")
-        else:
-            # tcp reports only a write that the kernel has yet to take. So that takes less than the
-            # first block, which draws the reset.
-            shell("sysctl -qw net.ipv4.tcp_wmem='4096 4096 4096'",
-                  "ip link set lo mtu 1500 gso_max_segs 1")
-            self.filter("ip length > 1000 reject with tcp reset")
-            self.start_nodes()
-            self.nodes[0].await_text("2 ranks on 2 nodes")
+            return self.expect_success()  # By a detour.
+        # tcp reports only a write that the kernel has yet to take. So that takes less than the
+        # first block, which draws the reset.
+        shell("sysctl -qw net.ipv4.tcp_wmem='4096 4096 4096'",
+              "ip link set lo mtu 1500 gso_max_segs 1")
+        self.filter("ip length > 1000 reject with tcp reset")
+        self.start_nodes()
+        self.nodes[0].await_text("2 ranks on 2 nodes")
         self.expect_errors_within_5_s(r"a write from node . to node .* failed on the fabric: \w")
 
 

@@ -30,6 +30,7 @@ class Fabric final : Actor {
     std::span<std::byte> memory() override { return memory_.bytes(); }
     bool write(const Write& write) override { return fabric_.post(*this, write); }
     std::span<const Event> poll() override;
+    bool can_connect_anew() const override { return fabric_.stage_.scenario.cards_connect_anew; }
     void open_spare() override { spares_.emplace_back(); }
     bool write_anew(const Write& write, bool /*with_small_packets*/) override {
       return fabric_.post_anew(*this, write);

@@ -114,7 +114,6 @@ void run_unrenewed_cuts(std::uint64_t seed, Dice& dice, const Player& play) {
     Scenario of_two = scenario;
     of_two.rails = 2;
     of_two.has_many_paths = true;
-    of_two.has_known_bugs = false;
     try {
       play(of_two);
     } catch (const Violation& violation) {

@@ -14,7 +14,7 @@ void run_dead_fabric(std::uint64_t seed, Dice& dice, const Player& play);
 void run_fabric_cuts(std::uint64_t seed, Dice& dice, const Player& play);
 /// The same links die for any time, in a job that has further cards.
 void run_fabric_detours(std::uint64_t seed, Dice& dice, const Player& play);
-/// As run_fabric_cuts, but the cards cannot connect anew. A second card must make up for that.
+/// As run_fabric_cuts, but the cards cannot connect anew. It runs with two cards, and with one.
 void run_unrenewed_cuts(std::uint64_t seed, Dice& dice, const Player& play);
 /// Nothing damages a datagram but the cards, which repeat half of their writes.
 void run_spoilt_rings(std::uint64_t seed, Dice& dice, const Player& play);

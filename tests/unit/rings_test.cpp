@@ -26,6 +26,7 @@ struct HeldCard final : FabricCard {
     return !refuses;
   }
   std::span<const Event> poll() override { return polled = std::exchange(events, {}); }
+  bool can_connect_anew() const override { return true; }
   void open_spare() override { ++spares; }
   bool write_anew(const Write& write, bool /*with_small_packets*/) override {
     if (spares == 0 || !connects) return false;

@@ -53,6 +53,7 @@ class FabricCard {
   // After a cut, a connection tries again only at ever longer intervals, or has given up. A new one
   // tries at once.
 
+  virtual bool can_connect_anew() const = 0;
   /// Opens a spare endpoint if it can. It keeps a few older ones, whose connections may be slow.
   virtual void open_spare() = 0;
   /// Like write(), but on a new connection from a spare. If that takes it, all later writes to the

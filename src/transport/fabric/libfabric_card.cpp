@@ -120,8 +120,10 @@ class LibfabricCard final : public SystemCard {
     return result == 0;
   }
 
+  bool can_connect_anew() const override { return provider_.allows_spares(); }
+
   void open_spare() override {
-    if (!provider_.allows_spares()) return;
+    if (!can_connect_anew()) return;
     ++newest_;
     for (auto& [number, endpoint] : endpoints_)
       endpoint.is_spare &= newest_ - number < 2 * std::min(number & -number, kLongestLife);

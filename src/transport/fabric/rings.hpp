@@ -36,6 +36,7 @@ class Rings {
   bool has_more() const { return !arrivals_.empty(); }
   /// It also writes what had to wait, and returns what was read. So it must end every pass.
   void send(std::span<const Outgoing> datagrams, Time now);
+  bool can_renew() const { return card_.can_connect_anew(); }
   /// Tries to renew the link for a second, unless it has just been.
   void renew(int peer, Time now);
 

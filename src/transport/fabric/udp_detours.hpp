@@ -10,9 +10,13 @@ namespace landfall {
 class UdpDetours {
  public:
   UdpDetours(const Node& node, Rings& rings, Egress& fabric, Egress& socket)
-      : rings_(rings), fabric_(fabric), socket_(socket), are_possible_(node.job.rails > 1) {}
+      : rings_(rings),
+        fabric_(fabric),
+        socket_(socket),
+        are_possible_(node.job.rails > 1 || !rings.can_renew()) {}
 
-  /// A job of one card has no other to take over.
+  /// With one card, a link is dead if no renewal mends it. Without renewals, nothing tells a dead
+  /// link from a live one on which the card has backed off or given up.
   bool are_possible() const { return are_possible_; }
   bool are_in_use() const { return fabric_.has_detours(); }
   bool takes(const Outgoing& datagram) const {
