@@ -180,13 +180,14 @@ Duration Overload::take_delay(Reader& reader, const Counts& counts) {
 void Overload::on_late(Duration delay) {
   const Time now = clock_.now();
   const Duration before = long_queue();
+  const Duration lull = std::clamp(now - news_.late_until, kLongestLull, kLongestGapInStretch);
   News late{};
   late.late_since = late.late_until = now;
   merge(late);
   // A known long queue may have grown during a lull. Any other counts only for as long as late
   // datagrams have kept coming, or one burst after a pause would put off the error.
   const Duration credible =
-      before != Duration{} ? before + kLongestLull : now - news_.late_since - kLongestBurst;
+      before != Duration{} ? before + lull : now - news_.late_since - kLongestBurst;
   news_.queued_until = std::max(news_.queued_until, now + std::min(delay, credible));
 }
 
