@@ -23,7 +23,7 @@ A stretch now outlasts a gap of 1 s. An earlier trial of that was dropped since 
 | 300 of `hidden_verdict` | 28 | 18 | 1 |
 
 **Still open.** A port that delivers less than a datagram a second still hides its queue. [Some such splits are forced](../agreed-verdict.md#a-hidden-queue-must-split-some-step).
-`sim.hidden_verdict.split` shows one that is left. At 16 kbit/s, which the heartbeats to one contact exceed, 6 of 1,500 schedules split (`sim.choked_verdict_16.split`).
+The last of those went with [another fix](growing-queue-outruns-its-estimate.md). `sim.unseen_verdict.split` shows what is left. At 16 kbit/s, which the heartbeats to one contact exceed, 6 of 1,500 schedules split (`sim.choked_verdict_16.split`).
 Neither is proved forced.
 
 **A node that was paused** behind choked ports may differ, as P6 says. The judge had also bound it if its pause ended 0.7 s before the first verdict, which only a quick verdict can give.

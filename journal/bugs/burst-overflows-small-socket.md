@@ -13,4 +13,4 @@ all of it can arrive in one instant. The trace has a burst of 123 datagrams for 
 **Why it stays.** Lending only the buffer would hold such a path to about 25 MB/s. Otherwise senders must spread a window over the round trip, which
 changes the timing of every transfer, and is tuning. No code was tried.
 
-**Test.** `sim.calm.socket_overflows` expects the failure.
+**Test.** `sim.calm_bursts.socket_overflows` sets up such a path, and expects the failure. About one of its seeds in five shows it.

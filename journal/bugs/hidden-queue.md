@@ -8,7 +8,7 @@
 
 | Promise | What happens | In the suite that aims at it |
 |---|---|---|
-| P6 | The slow node, which no fault touched, succeeds in a step that fails on another such node | 1 of 600 of `hidden_verdict`, whose port is slow both ways |
+| P6 | The slow node, which no fault touched, succeeds in a step that fails on another such node | 6 of 60 of `unseen_verdict`, whose port lets in less than a datagram a second |
 | P4 | The error names the wrong node | 7 of 1,000 of `hidden_queue_cut` |
 | P7 | A pause of 2 s ends the job | 5 of 2,000 of `hidden_queue_pause` |
 
@@ -79,5 +79,5 @@ tried.
 
 **Test**. `sim.hidden_vote_of_many.slow_node_follows_the_verdict`, `sim.hidden_vote.agrees`,
 `sim.hidden_vote_of_many.agrees` and `sim.hidden_decision.deposit_is_ahead_of_the_data` allow no split.
-`sim.hidden_verdict.split`, `sim.hidden_queue_cut.wrong_node`, `sim.queued_vote_lost_node.wrong_node` and
+`sim.unseen_verdict.split`, `sim.pause_hides_queue.job_ends`, `sim.hidden_queue_cut.wrong_node`, `sim.queued_vote_lost_node.wrong_node` and
 `sim.hidden_queue_pause.job_ends` expect the failures that are left.

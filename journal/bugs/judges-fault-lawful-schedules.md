@@ -1,6 +1,6 @@
 # The simulator's judges fault some schedules that keep the promises
 
-**Open.** The judges were left as strict as they are, but for that of needed links. So the full campaign fails on a few seeds.
+**Open.** The judges were left as strict as they are. So the full campaign fails on a few seeds.
 
 **Found by** the simulator, on fresh seeds and in its full campaign.
 
@@ -8,7 +8,7 @@
 |---|---|---|
 | `queued_vote_lost_node` 1400028123 | No call has returned for 40 s. | One step sends 0.5 MB through 152 kbit/s, beside the heartbeats. Nothing is resent, and it ends after 45 s. |
 | `links_in_overload` 1300001107 | The same. | Steps through 350 kbit/s take 60 and 74 s, and succeed. Heartbeats, probes and acknowledgments take over two thirds of that port. |
-| `lossy_dead_link` 361 | The same. | At 25% loss a block crosses a live link at 10 kB a second. No call needs the dead one yet. |
+| `lossy_dead_link` 361 and 474 | The same. | At 25% loss a block crosses a live link at 10 kB a second. No call needs the dead one yet. |
 | `entangled` 1820009613, `entangled_faults` 15082, `staggered` 3148 | Nobody woke a rank for its work. | A leader looks every 1 ms whether the data beside its deposits has left. A beat ran its pass at most 0.4 ms before that deadline. `entangled` 1810009390 had a deadline 17 µs away on a6322b2. |
 | `long_path` 1300004072 | An error came 9.9 s after a link was needed. | The link first lost only probes, and that step succeeded. The next needed it 0.55 s after the last of them, so the judge took both for one need. From there the error took 7.4 s, which is [the known delay of a long path](late-errors-behind-slow-port.md). |
 | `long_path` 4419 | The same, with 17.3 s. | The first lost probes were for a vote that had arrived. No call returned meanwhile, so the judge took the job to be at rest, but its step needed the link only 7 s later. |
@@ -20,12 +20,12 @@
 
 | The judge of | Now |
 |---|---|
-| Needed links | Data keeps a pair of ranks' link needed only until their calls have returned, where it did so for good. Votes of a dropped plan do so only while a call waits in it. The old rules demanded [an error that breaks P7](lost-vote-for-dropped-plan-ends-job.md). `cards_and_faults` excuses nothing any more. |
+| Needed links | As it was: a link that has carried data counts as needed for good. That demands [an error that breaks P7](lost-vote-for-dropped-plan-ends-job.md), and so faults `cards_and_faults` 57 and `tellers` 98. With `--calls-end-needs`, a need ends once its calls have returned, and both pass. Only `started_plan_dropped`, which tests that very case, is always judged so. `dropped_plan` 7700582 is faulted under both rules, though its starter has returned. |
 | Hangs | As it was. `--crawl` tells a slow step from a hang: with it, the arrival of a piece that has never been sent before is progress. There are only so many. |
 | Leaving | As it was. An engine that knows the decision to leave now shows it, whatever a deaf node doubts. Without that, 33 of 500 schedules of `deaf_at_leaving` split. |
 
 **Tried and taken back,** since each could let a real bug pass: excusing a pass that comes under 1 ms before a ballot's deadline, and adding the queues of shared links and cards to the 5 s.
 No seed of today shows the first case.
 
-**Test.** `sim.cards_and_faults.1` and `sim.deaf_at_leaving.1`. These expect the failures: `sim.memory.queues_still_fill`, `sim.long_path.link_taken_for_needed`
-and `sim.queued_vote_lost_node.slow_step_taken_for_hang`. `slow_step_is_no_hang` holds that the last one's job does end.
+**Test.** `sim.deaf_at_leaving.1`. These expect the failures: `sim.memory.queues_still_fill`, `sim.*.link_taken_for_needed` and `sim.*.slow_step_taken_for_hang`.
+Every seed of `crawling_step` shows the last. `slow_step_is_no_hang` and `link_is_not_needed` hold that those schedules break nothing else.

@@ -23,3 +23,4 @@ Since the repairs are [paced](../agreed-verdict.md#results), 0.6% of `lossy_verd
 About 1 in 1,000 of `lossy_verdict` is late today, by under 0.1 s. That is less than the path's delay, which P4 adds and the judge does not.
 
 **Test.** `sim.lossy_verdict.agrees` allows two errors that are under 0.2 s late, and no other violation.
+`sim.lossiest_verdict.late_error` sets up the worst case, in which 14 of 80 errors are late, by up to 0.37 s.

@@ -74,6 +74,7 @@ void run_started_plan_dropped(std::uint64_t /*seed*/, Dice& dice, const Player& 
   scenario.longest_think = 100us;
   scenario.plan_starter = dice.between(0, scenario.ranks() - 1);
   scenario.starts_plan_first = true;
+  scenario.calls_end_needs = true;
   const int other = (scenario.node_of[scenario.plan_starter] + dice.between(1, nodes - 1)) % nodes;
   scenario.faults = {{.type = Type::pause_rank, .length = 1us},
                      {.type = Type::cut_link_one_way,
@@ -128,6 +129,33 @@ void run_deaf_at_leaving(std::uint64_t /*seed*/, Dice& dice, const Player& play)
                              .after = 2900ms,
                              .is_punctual = true});
   play(scenario);
+}
+
+Scenario draw_growing_queue(Dice& dice, std::uint64_t rate) {
+  Scenario scenario = draw_job(dice, 3, 3);
+  scenario.mtu = 9000;
+  scenario.beyond_4_gib = false;
+  scenario.credit_bytes = 4 << 20;
+  scenario.work = Scenario::Work::bulk;
+  scenario.bulk_pattern = Pattern::scatter;
+  scenario.rounds = 1;
+  scenario.call_bytes = 3 << 20;
+  scenario.forced_driver = Driver::lanes;
+  scenario.weather.fast_bytes = 64 << 10;
+  scenario.weather.slow_rate_in = scenario.weather.slow_rate_out = rate;
+  scenario.may_crawl = true;
+  return scenario;
+}
+
+void run_growing_queue(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  play(draw_growing_queue(dice, 80'000 + dice.below(40'000)));
+}
+
+void expect_few_resends(const Scenario& scenario, const Player& play) {
+  const Outcome outcome = play(scenario);
+  if (outcome.resent == 0 || 100 * outcome.resent < outcome.datagrams) return;
+  throw Violation("{} of {} datagrams were resent without loss, and {} overflowed: {}",
+                  outcome.resent, outcome.datagrams, outcome.overflows, describe(scenario));
 }
 
 }  // namespace landfall::sim

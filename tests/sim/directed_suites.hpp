@@ -18,5 +18,11 @@ void run_started_plan_dropped(std::uint64_t seed, Dice& dice, const Player& play
 void run_lossy_respites(std::uint64_t seed, Dice& dice, const Player& play);
 /// One node is deaf from when the others decide to leave, and another hears of that late.
 void run_deaf_at_leaving(std::uint64_t seed, Dice& dice, const Player& play);
+/// A port slows down with megabytes on their way, until it passes under two datagrams a second.
+void run_growing_queue(std::uint64_t seed, Dice& dice, const Player& play);
+
+Scenario draw_growing_queue(Dice& dice, std::uint64_t rate);
+/// For a network that loses nothing.
+void expect_few_resends(const Scenario& scenario, const Player& play);
 
 }  // namespace landfall::sim

@@ -233,6 +233,7 @@ void FailureJudge::check_deadlines() {
     }
   }
 
+  std::string first_late;
   for (const Return& each : returns_) {
     if (starts[each.rank] >= each.ended || finds_error_waiting(each)) continue;
     // Leaving is committed by then, and only waits for its last acknowledgments.
@@ -244,13 +245,17 @@ void FailureJudge::check_deadlines() {
         each.rank, start,
         polls ? std::max(each.began, fates_[node_of(each.rank)].ended) : each.ended);
     slowest_error_ = std::max(slowest_error_, waited);
-    const Duration due = kErrorDeadline + delay(starts[each.rank], each.ended) + time_for_verdict();
-    if (waited <= due) continue;
-    throw Violation(
+    const Duration due =
+        std::max(scenario.errors_by,
+                 kErrorDeadline + delay(starts[each.rank], each.ended) + time_for_verdict());
+    if (waited <= due || !first_late.empty()) continue;
+    first_late = fmt::format(
         "P4: rank {} had no error {:.2f} s after the silence that began at {:.2f} s, which is "
         "{:.2f} s late",
         each.rank, seconds(waited), seconds(start.time_since_epoch()), seconds(waited - due));
   }
+  if (!first_late.empty())
+    throw Violation("{}; the last took {:.2f} s", first_late, seconds(slowest_error_));
 }
 
 /// A known issue: on a long path the error waits for the last decisions to come, and to stop

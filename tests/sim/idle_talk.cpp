@@ -17,15 +17,17 @@ bool IdleTalk::includes(const Outgoing& datagram) {
   if (header.kind == Kind::message) {
     const std::optional<VoteHeader> deposit = deposit_in(datagram);
     if (!deposit || deposit->needs_confirmation != 0) out.votes[header.number] = read(datagram);
-  } else if (header.kind == Kind::notice) {
+  } else if (header.kind == Kind::notice && calls_end_needs()) {
     out.votes[header.number] = {};
   } else if (header.kind < Kind::ack) {
     out.has_had_data = true;
   }
   out.has_had_data |= header.feedback.demand != 0 &&
                       header.feedback.demand != std::exchange(out.demand, header.feedback.demand);
-  if (needs_no_data(header.sender)) out.has_had_data = false;
-  if (needs_no_data(datagram.peer)) in.has_had_data = false;
+  if (calls_end_needs()) {
+    if (needs_no_data(header.sender)) out.has_had_data = false;
+    if (needs_no_data(datagram.peer)) in.has_had_data = false;
+  }
   return is_idle(out) && is_idle(in);
 }
 
@@ -51,9 +53,9 @@ bool IdleTalk::is_needless(const SentVote& vote) const {
   if (!vote.id) return false;
   const StepId id = *vote.id;
   if (vote.is_farewell && !started_.contains(id)) return true;
-  return dropped_.contains(id) && std::ranges::none_of(stage_.open_calls, [&](const auto& open) {
-           return open.contains(id);
-         });
+  return calls_end_needs() && dropped_.contains(id) &&
+         std::ranges::none_of(stage_.open_calls,
+                              [&](const auto& open) { return open.contains(id); });
 }
 
 bool IdleTalk::is_idle(Flow& flow) const {

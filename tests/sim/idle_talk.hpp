@@ -11,10 +11,12 @@ namespace landfall::sim {
 
 std::optional<VoteHeader> deposit_in(const Outgoing& message);
 
-/// Tells from the wire and the ranks' calls alone which datagrams no call can need. Those are of
-/// two sockets that have traded no data since their ranks were last between calls. All their votes
-/// have arrived, or are for a dropped plan that no call waits in, or are deposits whose receipt
-/// nobody awaits.
+/// Tells from the wire alone which datagrams no call can need: those of two sockets that have
+/// traded only votes, all of which have arrived or are farewells to a plan that nobody has started,
+/// and deposits whose receipt nobody awaits.
+///
+/// That asks for some errors which P7 forbids. Where `calls_end_needs`, data counts only until its
+/// rank is between calls, and a dropped plan's votes only while a call waits in it.
 class IdleTalk {
  public:
   IdleTalk(const Stage& stage, bool is_of_ranks) : stage_(stage), is_of_ranks_(is_of_ranks) {}
@@ -37,6 +39,7 @@ class IdleTalk {
     std::map<std::uint64_t, SentVote> votes;
   };
 
+  bool calls_end_needs() const { return stage_.scenario.calls_end_needs; }
   bool needs_no_data(int sender) const;
   SentVote read(const Outgoing& vote);
   bool is_needless(const SentVote& vote) const;

@@ -29,7 +29,6 @@ std::uint64_t result_of(const Operands& request, std::uint64_t word) {
 
 /// Each heap is exposed too. A quarter of the places are named that way, except in place.
 std::uint64_t Rank::route(int letter, std::uint64_t offset) const {
-  if (!stage_.scenario.lends_pages) return offset;
   if (hash_of(letter, offset, stage_.scenario.script_seed, 3) % 4 != 0) return offset;
   const Bytes heap = heaps_.whole(script_.letters[letter].target);
   return ExposedMemory::kFirstOffset + extent_of(heap).offset % 4096 + offset;

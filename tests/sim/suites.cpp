@@ -8,6 +8,7 @@
 #include "directed_suites.hpp"
 #include "fabric_suites.hpp"
 #include "failure/contacts.hpp"
+#include "known_bug_suites.hpp"
 #include "shm/job_map.hpp"
 #include "stage.hpp"
 
@@ -713,6 +714,14 @@ void run_hidden_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) 
   play(scenario);
 }
 
+/// The way in passes less than a datagram a second, which shows no queue.
+void run_unseen_verdict(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_hidden_verdict(seed, dice, [&](Scenario scenario) {
+    scenario.weather.slow_rate_in = 40'000;
+    return play(scenario);
+  });
+}
+
 /// A link shrinks below what a job needs. It passes heartbeats, but no large decision in one piece.
 void run_narrow_link(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 3);
@@ -995,10 +1004,7 @@ void run_calm(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   scenario.weather.stall = dice.one_of({0.0, 0.1});
   scenario.call_bytes = dice.one_of({400 << 10, 4 << 20});
   scenario.rounds = 10;
-  const Outcome outcome = play(scenario);
-  if (outcome.resent == 0 || 100 * outcome.resent < outcome.datagrams) return;
-  throw Violation("{} of {} datagrams were resent without loss, and {} overflowed: {}",
-                  outcome.resent, outcome.datagrams, outcome.overflows, describe(scenario));
+  expect_few_resends(scenario, play);
 }
 
 /// In each round of a step's two votes, a node hears from at most k - 1 others. It then sends two
@@ -1092,7 +1098,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"single_fault", 10'000, run_single_fault},
     {"dying_node", 2000, run_dying_node},
     {"late_engines", 2000, run_late_engines},
-    {"dying_in_overflow", 1000, run_dying_in_overflow, kLate, 1, 5600ms},
+    {"dying_in_overflow", 1000, run_dying_in_overflow, kLate, 1, 5500ms},
     {"overlaps", 40'000, run_overlaps},
     {"in_turn", 20'000, run_in_turn},
     {"strays_in_turn", 2000, run_strays_in_turn, kLate, 8, 7500ms},
@@ -1150,6 +1156,13 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"started_plan_dropped", 2000, run_started_plan_dropped},
     {"lossy_respites", 1000, run_lossy_respites},
     {"deaf_at_leaving", 2000, run_deaf_at_leaving},
+    {"growing_queue", 500, run_growing_queue},
+    {"unseen_verdict", 0, run_unseen_verdict},
+    {"latest_echo", 0, run_latest_echo},
+    {"lossiest_verdict", 0, run_lossiest_verdict},
+    {"pause_hides_queue", 0, run_pause_hides_queue},
+    {"crawling_step", 0, run_crawling_step},
+    {"calm_bursts", 0, run_calm_bursts},
     {"prompt", 2000, run_prompt},
     {"stalled_lanes", 10'000, run_stalled_lanes},
     {"fabric", 10'000, run_fabric},
@@ -1157,7 +1170,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"dead_fabric", 5000, run_dead_fabric},
     {"fabric_cuts", 5000, run_fabric_cuts},
     {"fabric_detours", 5000, run_fabric_detours},
-    {"unrenewed_cuts", 1000, run_unrenewed_cuts, {"on the fabric"}, 420},
+    {"unrenewed_cuts", 1000, run_unrenewed_cuts},
     {"spoilt_rings", 2000, run_spoilt_rings},
     {"calm_fabric", 2000, run_calm_fabric},
     {"lent_pages", 20'000, run_lent_pages},

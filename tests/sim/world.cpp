@@ -157,9 +157,9 @@ class World final : Actor {
     // A late error must not hide a wrong answer.
     judges_.steps.check_agreement(judges_.failures.agreed_circle(), "P6 among agreed nodes");
     judges_.steps.check_agreement(judges_.failures.circles(), "P6");
-    judges_.failures.on_end();
     judges_.letters.on_end(judges_.failures.is_harmless());
     for (int rank = 0; rank < job_.ranks; ++rank) judges_.steps.check_areas(rank, "P2");
+    judges_.failures.on_end();
     for (int rank = 0; rank < job_.ranks; ++rank) {
       const int node = job_.places[rank].node;
       const Engine& engine = engines_[node];

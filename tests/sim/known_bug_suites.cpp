@@ -1,0 +1,63 @@
+#include "known_bug_suites.hpp"
+
+#include "directed_suites.hpp"
+#include "stage.hpp"
+
+namespace landfall::sim {
+
+void run_latest_echo(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_late_echo(seed, dice, [&](Scenario scenario) {
+    scenario.weather.delay = 5ms;
+    scenario.weather.control_stall = 100ms;
+    scenario.faults[1].after = 2950ms;
+    scenario.faults[1].length = 1660ms + dice.up_to(70ms);
+    return play(scenario);
+  });
+}
+
+void run_lossiest_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_job(dice, 3, 3);
+  scenario.work = Scenario::Work::sums_of_a_pair;
+  scenario.rounds = 1;
+  scenario.open_sums = 200;
+  scenario.weather.delay = 140ms;
+  scenario.weather.loss = 0.4;
+  scenario.faults = {{.type = Fault::Type::crash_node, .rank = 2, .armed_by = 1}};
+  play(scenario);
+}
+
+void run_pause_hides_queue(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_growing_queue(dice, 200'000);
+  scenario.bulk_pattern = Pattern::alltoall;
+  try {
+    play(scenario);
+  } catch (const Violation& violation) {
+    throw Violation("without the pause: {}", violation.what());
+  }
+  scenario.faults = {{.type = Fault::Type::pause_node,
+                      .rank = scenario.rank_on(0),
+                      .length = 2s,
+                      .armed_by = 1,
+                      .moment = 35 + dice.below(10)}};
+  play(scenario);
+}
+
+void run_crawling_step(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_growing_queue(dice, 200'000);
+  scenario.call_bytes *= 4;
+  scenario.may_crawl = false;
+  play(scenario);
+}
+
+void run_calm_bursts(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_job(dice, 2, 2);
+  scenario.mtu = 1500;
+  scenario.credit_bytes = 212'992 / 2;
+  scenario.call_bytes = 4 << 20;
+  scenario.rounds = 10;
+  scenario.weather.delay = 2ms;
+  scenario.forced_driver = Driver::lanes;
+  expect_few_resends(scenario, play);
+}
+
+}  // namespace landfall::sim
