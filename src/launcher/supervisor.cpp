@@ -391,8 +391,10 @@ void Supervisor::look_for_stopped_mpi(Time now) {
   }
   if (!roots.empty() && is_stopped(::getppid())) roots.clear();
   next_mpi_look_ = roots.empty() ? next_look_ : now + StoppedRanks::kLookPeriod;
+  if (!pmi_) return;
   if (const auto found = stopped_ranks_.look(
-          roots, time_for_errors(settings_) - kTimeToEndMpi - StoppedRanks::kLookPeriod,
+          roots, pmi_->ports(),
+          time_for_errors(settings_) - kTimeToEndMpi - StoppedRanks::kLookPeriod,
           std::max(settings_.startup_timeout, settings_.silence))) {
     fail(fmt::format("{} uses MPI, and has been stopped for {}",
                      launch_.layout.name_rank(found->rank), format_duration(found->limit)));

@@ -7,6 +7,7 @@ import os
 import re
 import select
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -92,6 +93,12 @@ class Endings(MpiTest):
     def test_a_rank_that_stays_stopped_outside_a_job_is_a_failure(self):
         job = self.launch("--nodes 2 --startup-timeout 1h", "sh", "-c", '"$@"; exit', "sh",
                           RANK, "init", "stop@1", "receive")
+        self.fails(job, "rank 1 (node 1) uses MPI, and has been stopped for 4s")
+
+    def test_a_wrapper_that_has_loaded_mpi_hides_no_stopped_rank(self):
+        library = re.search(r"/\S*/libmpi\S*", subprocess.check_output(["ldd", RANK], text=True))
+        job = self.launch("--nodes 2 --startup-timeout 1h", "env", "LD_PRELOAD=" + library[0],
+                          "sh", "-c", '"$@"; exit', "sh", RANK, "init", "stop@1", "receive")
         self.fails(job, "rank 1 (node 1) uses MPI, and has been stopped for 4s")
 
     def test_ranks_that_are_all_stopped_get_the_startup_timeout(self):

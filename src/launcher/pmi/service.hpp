@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <map>
 #include <string>
 
@@ -29,6 +30,7 @@ class PmiService {
   ~PmiService();
 
   Variables variables_of(int rank) const;
+  std::array<int, 2> ports() const { return {pmix_.port, pmi1_.port}; }
 
   /// Adds the listeners to an epoll set, which becomes readable at the first call.
   void watch_with(int epoll);

@@ -1,35 +1,64 @@
 #include "launcher/pmi/stopped_ranks.hpp"
 
 #include <fmt/format.h>
+#include <netinet/in.h>
 
+#include <filesystem>
 #include <fstream>
+#include <set>
+#include <sstream>
 
 #include "launcher/process_table.hpp"
 
 namespace landfall {
 namespace {
 
-/// Neither a wrapper nor a helper that the program has started.
-pid_t find_mpi_program(pid_t root, const ProcessTable& table) {
-  for (const Process& process : table.family(root)) {
-    std::ifstream maps(fmt::format("/proc/{}/maps", process.pid));
-    for (std::string line; std::getline(maps, line);) {
-      if (line.find("/libmpi") != std::string::npos) return process.pid;
+/// The sockets that are connected to these local ports, as links in /proc name them.
+std::set<std::string> find_callers(const StoppedRanks::Ports& ports) {
+  constexpr std::size_t kPeerColumn = 2;
+  std::set<std::string> servers;
+  for (const int port : ports)
+    servers.insert(fmt::format("{:08X}:{:04X}", htonl(INADDR_LOOPBACK), port));
+  std::set<std::string> callers;
+  std::ifstream sockets("/proc/net/tcp");
+  for (std::string line; std::getline(sockets, line);) {
+    std::istringstream words(line);
+    std::array<std::string, 10> up_to_inode;
+    for (std::string& word : up_to_inode) words >> word;
+    if (servers.contains(up_to_inode[kPeerColumn]))
+      callers.insert(fmt::format("socket:[{}]", up_to_inode.back()));
+  }
+  return callers;
+}
+
+/// A wrapper lacks the program's socket, and a helper that has inherited it comes later.
+pid_t find_mpi_program(const std::vector<Process>& family, const std::set<std::string>& callers) {
+  for (const Process& process : family) {
+    std::error_code error;
+    std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process.pid), error);
+    for (; !error && entry != end(entry); entry.increment(error)) {
+      std::error_code closed;
+      if (callers.contains(std::filesystem::read_symlink(*entry, closed))) return process.pid;
     }
   }
-  return root;
+  return family.front().pid;
 }
 
 }  // namespace
 
 std::optional<StoppedRanks::Overdue> StoppedRanks::look(const std::map<int, pid_t>& roots,
-                                                        Duration limit, Duration limit_for_all) {
+                                                        const Ports& ports, Duration limit,
+                                                        Duration limit_for_all) {
   std::erase_if(programs_, [&](const auto& entry) { return !roots.contains(entry.first); });
   std::optional<ProcessTable> table;  // It reads all of /proc.
+  std::set<std::string> callers;
   bool any_runs = false;
   for (const auto& [rank, root] : roots) {
     MpiProgram& program = programs_[rank];
-    if (program.pid == 0) program.pid = find_mpi_program(root, table ? *table : table.emplace());
+    if (program.pid == 0) {
+      if (!table) callers = find_callers(ports);
+      program.pid = find_mpi_program((table ? *table : table.emplace()).family(root), callers);
+    }
     const Process process = find_process(program.pid).value_or(Process{});
     std::uint64_t time_run = 0;
     std::ifstream(fmt::format("/proc/{}/schedstat", process.pid)) >> time_run;

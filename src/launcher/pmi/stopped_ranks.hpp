@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <map>
 #include <optional>
 
@@ -14,6 +15,9 @@ class StoppedRanks {
  public:
   static constexpr Duration kLookPeriod = std::chrono::milliseconds(250);
 
+  /// Where MPI calls the launcher.
+  using Ports = std::array<int, 2>;
+
   struct Overdue {
     int rank;
     Duration limit;
@@ -21,7 +25,7 @@ class StoppedRanks {
 
   /// `roots` has the process that was started for each such rank. If all are stopped, the whole job
   /// may be suspended, and `limit_for_all` holds. It counts its looks, and so not its own pauses.
-  std::optional<Overdue> look(const std::map<int, pid_t>& roots, Duration limit,
+  std::optional<Overdue> look(const std::map<int, pid_t>& roots, const Ports& ports, Duration limit,
                               Duration limit_for_all);
 
  private:
