@@ -11,6 +11,7 @@
 #include "base/scope_exit.hpp"
 #include "interpose.hpp"
 #include "landfall/error.hpp"
+#include "landfall/pe.hpp"
 
 namespace landfall::mpi {
 namespace {
@@ -79,6 +80,7 @@ void check(int status) {
 int code_for(const char* call, MPI_Comm communicator, const std::exception& error) {
   const auto* own = dynamic_cast<const Error*>(&error);
   const bool ends_job = own != nullptr && own->ends_job();
+  if (ends_job && detail::pe_is_after_global_exit()) detail::pe_global_exit().load()->follow();
   const bool is_fatal = errors_are_fatal(communicator);
   if (ends_job && !is_fatal) handled = true;
   // Last, or the FaultWatch could end the process before the cause is printed.

@@ -10,6 +10,7 @@
 #include "base/silence.hpp"
 #include "failure.hpp"
 #include "landfall/mpi.hpp"
+#include "landfall/pe.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall::mpi {
@@ -66,7 +67,13 @@ void Runtime::stop() {
   runtime.size_rule.stop_watching();
   if (job_failure_raised()) return;
   // Leaving comes first, since it fails the calls of ranks that still expect this one.
-  runtime.job.leave();
+  try {
+    runtime.job.leave();
+  } catch (const Error&) {
+    const detail::GlobalExit* pe = detail::pe_global_exit();
+    if (pe != nullptr && pe->limit_mpi_finalize()) return;
+    throw;
+  }
   if (runtime.options.report) {
     const std::string text = runtime.report_.text(runtime.own_world_);
     if (runtime.job.rank() == 0) std::fputs(text.c_str(), stderr);

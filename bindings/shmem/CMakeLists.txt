@@ -1,7 +1,7 @@
 add_library(landfall_shmem SHARED
   atomics.cpp collectives.cpp environment.cpp executable.cpp heap.cpp locks.cpp mpi_at_exit.cpp
-  ordering.cpp queries.cpp reductions.cpp rma.cpp runtime.cpp start_and_end.cpp symmetric.cpp
-  teams.cpp waits.cpp)
+  ordering.cpp protection.cpp queries.cpp reductions.cpp rma.cpp runtime.cpp start_and_end.cpp
+  symmetric.cpp teams.cpp waits.cpp)
 add_library(Landfall::shmem ALIAS landfall_shmem)
 target_include_directories(landfall_shmem PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                                  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)

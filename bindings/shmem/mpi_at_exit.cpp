@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "base/program_threads.hpp"
+
 namespace landfall::shmem {
 namespace {
 
@@ -29,10 +31,13 @@ std::uintptr_t comm_self() {
 
 }  // namespace
 
+bool has_mpi_finalized() { return answers_yes("PMPI_Finalized"); }
+
 // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, newest first.
 void at_mpi_finalize(int (*first)()) {
   const std::uintptr_t self = comm_self();
-  if (self == 0 || !answers_yes("PMPI_Initialized") || answers_yes("PMPI_Finalized")) return;
+  if (self == 0 || !answers_yes("PMPI_Initialized") || has_mpi_finalized()) return;
+  if (is_called_by_mpi()) return;  // MPICH would abort over its own lock.
   const auto copy_nothing =
       +[](void*, int, void*, void*, void*, int* copies) { return *copies = 0; };
   int key = 0;

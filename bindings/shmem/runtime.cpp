@@ -24,6 +24,7 @@
 #include "base/program_threads.hpp"
 #include "base/quiet_thread.hpp"
 #include "landfall/last_flush.hpp"
+#include "landfall/pe.hpp"
 #include "mpi_at_exit.hpp"
 
 namespace landfall::shmem {
@@ -31,6 +32,7 @@ namespace {
 
 constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
 constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
+constexpr auto kTimeToSeeParking = kWatchPeriod / 10;
 /// The thread that ends the PE may need a lock that a parked one holds.
 constexpr auto kLongestParking = std::chrono::seconds(60);
 /// For a thread that keeps the lock of a stream or a Fortran unit.
@@ -89,6 +91,7 @@ std::atomic<bool> handlers_have_begun = false;
 std::atomic<pid_t> ending_process = 0;
 std::atomic<int> ending_status = EXIT_FAILURE;
 std::atomic<bool> announced = false;
+std::atomic<bool> preload_has_lost_a_pe = false;
 std::atomic<Time> earliest_exit;
 int exit_status = 0;
 
@@ -142,6 +145,7 @@ void await_others() { std::this_thread::sleep_for(earliest_exit.load() - clock_n
 
 /// For when exit handlers are running already, or would pull memory from under the program.
 [[noreturn]] void exit_without_handlers(int status) {
+  if (initialized && runtime->process == getpid()) detail::pe_set_has_skipped(true);
   detail::flush_fortran_within(kTimeToFlush);
   detail::flush_and_keep_streams();
   await_others();
@@ -161,8 +165,9 @@ bool another_thread_exits() {
 /// Whether the program's other threads sleep for all that `time`, in waits that only a thread ends.
 bool others_stay_parked(Duration time) {
   const std::optional<std::string> before = parked_threads({gettid()});
+  if (!before) return false;
   std::this_thread::sleep_for(time);
-  return before && before == parked_threads({gettid()});
+  return before == parked_threads({gettid()});
 }
 
 /// The destructor of a condition variable waits for its sleepers, and that of a thread terminates.
@@ -182,14 +187,24 @@ void guard_handlers_against_idle_threads() try {
   skip_handlers(ending_status, "this PE has other threads");
 }
 
+/// After shmem_global_exit, the awaited PE may only be slow to save its results.
+bool may_finalize_in_vain() {
+  return announced ||
+         ((preload_has_lost_a_pe || detail::pe_has_any_skipped()) && !has_mpi_finalized());
+}
+
 /// For a handler that calls MPI_Finalize, which may wait for PEs that are gone.
 int limit_this_handler() try {
+  detail::pe_note_mpi_finalize();
   static std::atomic<bool> has_returned = false;
   if (std::atexit([] { has_returned = true; }) != 0) return 0;  // That one runs next.
   start_quiet_thread([] {
-    for (Duration waited{}; waited < kTimeToFinalize; waited += kWatchPeriod)
+    for (Duration waited{}; waited < kTimeToFinalize;) {
       std::this_thread::sleep_for(kWatchPeriod);
-    if (!has_returned) skip_handlers(ending_status, "one is slow to finalize MPI in a failed job");
+      if (has_returned) return;
+      if (may_finalize_in_vain()) waited += kWatchPeriod;
+    }
+    skip_handlers(ending_status, "one is slow to finalize MPI in a job that has ended");
   }).detach();
   return 0;
 } catch (const std::exception&) {
@@ -205,12 +220,10 @@ int limit_this_handler() try {
   const std::optional<bool> is_alone = is_only_program_thread();
   if (!is_alone) skip_handlers(status, "without /proc, this PE cannot count its threads");
   if (!*is_alone) {
-    if (!others_stay_parked(kWatchPeriod / 10)) skip_handlers(status, "this PE has other threads");
+    if (!others_stay_parked(kTimeToSeeParking)) skip_handlers(status, "this PE has other threads");
     guard_handlers_against_idle_threads();
-    await_others();
   }
-  // After shmem_global_exit, the awaited PE may only be slow to save its results.
-  if (announced) at_mpi_finalize(limit_this_handler);
+  at_mpi_finalize(limit_this_handler);
   if (runtime != nullptr && runtime->process == getpid()) {
     const std::scoped_lock awaits_the_watchers_flush(runtime->mutex);
   }
@@ -224,6 +237,39 @@ int limit_this_handler() try {
   park_if_another_thread_exits();
   exit_without_handlers(status);
 }
+
+[[noreturn]] void exit_between_calls(int status) {
+  ending_status = status;
+  // Any other status is a warning already, and a line from each PE would hide the cause.
+  if (status == 0) skip_handlers(0, "this PE was in no call when the job ended");
+  exit_without_handlers(status);
+}
+
+/// The job's error, if shmem_global_exit has caused one.
+std::optional<Error> find_global_exit() try {
+  if (initialized) runtime->job.check();
+  return std::nullopt;
+} catch (const Error& error) {
+  return global_exit_status(error) ? std::optional(error) : std::nullopt;
+}
+
+/// For a thread in a carried MPI call, whose locks an exit handler could need.
+[[noreturn]] void follow_global_exit() {
+  const std::optional<Error> error = find_global_exit();
+  const int status = error ? global_exit_status(*error).value_or(EXIT_FAILURE) : EXIT_FAILURE;
+  allow_for_others(status, error ? &*error : nullptr);
+  if (begin_ending(Ending::abruptly)) exit_between_calls(status);
+  exit_after_the_first(status);
+}
+
+bool has_global_exit_begun() { return find_global_exit().has_value(); }
+
+bool limit_mpi_finalize() {
+  return preload_has_lost_a_pe = ending != Ending::not_yet || has_global_exit_begun();
+}
+
+constexpr detail::GlobalExit kForThePreload{has_global_exit_begun, follow_global_exit,
+                                            limit_mpi_finalize};
 
 /// Ends a PE that computes, or polls memory, while the job fails.
 void watch() {
@@ -239,10 +285,7 @@ void watch() {
     if (const std::scoped_lock lock(runtime->mutex); ending == Ending::not_yet) flush_output();
     // A thread that is in a call gets time to notice, since it can exit the normal way.
     if (nap() && begin_ending(Ending::abruptly)) {
-      ending_status = announce("between calls", error);
-      // Any other status is a warning already, and a line from each PE would hide the cause.
-      if (ending_status == 0) skip_handlers(0, "this PE was in no call when the job ended");
-      exit_without_handlers(ending_status);
+      exit_between_calls(announce("between calls", error));
     }
   }
   // Nobody may be left to join it, and ThreadSanitizer fails a program with such an ended thread.
@@ -258,6 +301,17 @@ void note_status_at_exit() {
   reinterpret_cast<OnExit>(function)([](int status, void*) { exit_status = status; }, nullptr);
 }
 
+/// A mask would only send them to a parked thread.
+void ignore_caught_signals() {
+  for (int signal = 1; signal < NSIG; ++signal) {
+    struct sigaction action {};
+    sigaction(signal, nullptr, &action);
+    const bool is_timer = signal == SIGALRM || signal == SIGVTALRM || signal == SIGPROF;
+    if (is_timer || (action.sa_handler != SIG_DFL && signal != SIGSEGV && signal != SIGBUS))
+      std::signal(signal, SIG_IGN);
+  }
+}
+
 /// Runs after the program's own exit handlers and destructors, which may still make calls.
 [[gnu::destructor]] void finalize_at_exit() {
   park_if_another_thread_exits();
@@ -267,9 +321,12 @@ void note_status_at_exit() {
     runtime->job.abort(fmt::format("exit status {}", exit_status));
     allow_for_others(exit_status);
   }
+  if (clock_now() >= earliest_exit.load()) return;
   // A thread or a signal's handler would meanwhile use what the destructors have freed.
-  if (clock_now() >= earliest_exit.load() || !is_only_program_thread().value_or(false)) return;
-  for (const int timer : {SIGALRM, SIGVTALRM, SIGPROF}) std::signal(timer, SIG_IGN);
+  ignore_caught_signals();
+  if (!handlers_have_begun && !is_only_program_thread().value_or(false) &&
+      !others_stay_parked(kTimeToSeeParking))
+    return;
   sigset_t all{};
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, nullptr);
@@ -291,6 +348,7 @@ void join(const HeapRequest& heap) {
   if (gettid() == getpid()) thread_local const MainThreadsExit kWatch;
   delete std::exchange(runtime, nullptr);
   runtime = new Runtime(heap);
+  detail::pe_set_has_skipped(false);  // An earlier program of this script may have.
   initialized = true;
 }
 
@@ -298,6 +356,7 @@ void start_watcher() {
   runtime->watcher = start_quiet_thread(watch);
   detail::promise_own_ending();
   detail::is_watched_as_a_pe() = true;
+  detail::pe_global_exit() = &kForThePreload;
 }
 
 void leave() {

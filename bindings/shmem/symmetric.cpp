@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "executable.hpp"
+#include "protection.hpp"
 
 namespace landfall::shmem {
 namespace {
@@ -21,6 +22,7 @@ void expose_variables() {
   std::vector<std::span<std::byte>> ranges;
   for (const Extent& range : variables())
     ranges.emplace_back(reinterpret_cast<std::byte*>(range.offset), range.bytes);
+  order_mprotect_with_peers();
   detail::Exposure::expose(job(), ranges);
   executables().resize(job().size());
   job().world().allgather(std::array{executable_identity()}, executables());

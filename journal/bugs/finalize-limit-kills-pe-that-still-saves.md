@@ -6,8 +6,8 @@
 
 **Cause.** [That limit](pe-hangs-in-mpi-finalize-at-exit.md) held for every status but 0.
 
-**Fix.** It holds only for a PE that reports a fault.
+**Fix.** It holds only for a PE that reports a fault, or [knows that another is gone](global-exit-0-hangs-in-mpi-finalize.md).
 
 **Cost.** None.
 
-**Test.** None in the project. The tester's script passes.
+**Test.** `shmem.mpi_finalize_awaits_a_pe_that_saves`, and the same under MPICH.

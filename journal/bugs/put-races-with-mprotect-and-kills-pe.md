@@ -1,13 +1,19 @@
-# A put that races with its target's `mprotect` can kill that PE
+# A put that raced with its target's `mprotect` could kill that PE
 
-**Open.** [An earlier fix](static-atomic-is-lost.md) caused it. That stays, since torn words and lost atomics were worse.
+**Open** for a raw system call, and where the C library's `mprotect` comes first, as when only another library links to OpenSHMEM.
+[An earlier fix](static-atomic-is-lost.md) caused it. That stays, since torn words and lost atomics were worse.
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A PE protects a static array now and then while a peer puts to it, and dies of `SIGSEGV`. A page that stays protected is written.
+**How it showed.** A PE protected a static array now and then while a peer put to it, and died of `SIGSEGV`.
 
 **Cause.** The PE's thread asks whether the page is open, and then stores to it.
 
-**Not tried.** Only a handler of `SIGSEGV` could close that gap. It would have to stay ahead of any that the program sets later.
+**Fix.** It holds a lock across both. `liblandfall_shmem` defines `mprotect`, which takes that lock for pages of static variables.
 
-**Test.** The expected failure `known.put-races-with-mprotect-and-kills-pe`.
+**Not chosen.** Linux has no call that does a 64-bit atomic, or stores words whole, and reports a fault. That leaves a handler of `SIGSEGV` in every PE.
+The manual promises none, and a handler that the program set later would still come first.
+
+**Cost.** Such an `mprotect` makes three more system calls, and each access takes a free lock.
+
+**Test.** `shmem.calls_may_race_with_mprotect`, and the expected failure `known.put-races-with-raw-mprotect`.

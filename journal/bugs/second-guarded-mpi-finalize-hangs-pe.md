@@ -6,4 +6,6 @@
 
 **Fix.** That is undone.
 
-**Test.** None in the project. The tester's script passes.
+**Cost.** None.
+
+**Test.** `shmem.mpich_finalize_awaits_a_pe_that_saves`, which has two such handlers.

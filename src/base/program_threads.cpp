@@ -1,5 +1,6 @@
 #include "base/program_threads.hpp"
 
+#include <execinfo.h>
 #include <fmt/format.h>
 #include <link.h>
 #include <linux/futex.h>
@@ -250,6 +251,12 @@ std::optional<bool> is_only_program_thread() {
     return std::to_string(thread) == self.filename() || is_watcher(thread) || is_ending(thread) ||
            (thread != getpid() && (is_of_thread_sanitizer(thread) || was_started_by_mpi(thread)));
   });
+}
+
+bool is_called_by_mpi() {
+  std::array<void*, 64> callers{};
+  backtrace(callers.data(), callers.size());
+  return std::ranges::any_of(callers, is_in_mpi);
 }
 
 bool all_program_threads_have_ended() {

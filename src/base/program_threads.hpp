@@ -22,6 +22,9 @@ std::optional<std::string> stuck_threads(const std::set<pid_t>& waiting);
 /// Empty without /proc.
 std::optional<bool> is_only_program_thread();
 
+/// Whether this thread is within a call of MPI, as in an error handler.
+bool is_called_by_mpi();
+
 /// Whether only the threads of libraries keep the process from exiting.
 bool all_program_threads_have_ended();
 

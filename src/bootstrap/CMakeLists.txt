@@ -9,4 +9,4 @@ target_sources(landfall_bootstrap PRIVATE compression.cpp failure_line.cpp)
 target_include_directories(landfall_bootstrap SYSTEM PRIVATE ${PMIX_INCLUDE_DIRS})
 target_link_libraries(landfall_bootstrap PUBLIC landfall_settings ${CMAKE_DL_LIBS}
                                          PRIVATE PkgConfig::ISAL PkgConfig::SODIUM)
-target_sources(landfall_bootstrap PRIVATE launcher_ending.cpp)
+target_sources(landfall_bootstrap PRIVATE launcher_ending.cpp pe.cpp)

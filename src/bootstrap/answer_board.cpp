@@ -29,6 +29,8 @@ struct AnswerBoard::Header {
   std::array<char, 32> version;
   std::atomic<bool> serves_mpi;
   std::atomic<bool> tells_to_end;
+  std::atomic<bool> lacks_a_pe;
+  std::atomic<bool> pes_finalize_mpi;
 
   std::atomic<bool> holds_errors;
   std::atomic<Duration> allows_errors_until;  ///< Zero if the launcher cannot be replaced.
@@ -51,7 +53,18 @@ std::string AnswerBoard::version() const { return header_->version.data(); }
 
 bool AnswerBoard::serves_mpi() const { return header_->serves_mpi; }
 
-void AnswerBoard::set_serves_mpi() { header_->serves_mpi = true; }
+void AnswerBoard::set_serves_mpi() {
+  header_->serves_mpi = true;
+  header_->pes_finalize_mpi = false;
+}
+
+bool AnswerBoard::lacks_a_pe() const { return header_->lacks_a_pe; }
+
+void AnswerBoard::set_lacks_a_pe(bool lacks) { header_->lacks_a_pe = lacks; }
+
+bool AnswerBoard::do_pes_finalize_mpi() const { return header_->pes_finalize_mpi; }
+
+void AnswerBoard::set_pes_finalize_mpi() { header_->pes_finalize_mpi = true; }
 
 bool AnswerBoard::tells_to_end() const { return header_->tells_to_end; }
 

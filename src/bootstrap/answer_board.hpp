@@ -28,6 +28,12 @@ class AnswerBoard {
   bool serves_mpi() const;
   void set_serves_mpi();
 
+  /// PEs write these two themselves, as in landfall/pe.hpp. The next MPI_Init clears the second.
+  bool lacks_a_pe() const;
+  void set_lacks_a_pe(bool lacks);
+  bool do_pes_finalize_mpi() const;
+  void set_pes_finalize_mpi();
+
   /// Whether the launcher gives its ranks a signal to end. It says so here first.
   bool tells_to_end() const;
   void tell_to_end();

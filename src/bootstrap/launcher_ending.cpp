@@ -9,6 +9,7 @@
 #include "bootstrap/answer_board.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
+#include "landfall/pe.hpp"
 #include "settings/settings.hpp"
 
 namespace landfall {
@@ -47,7 +48,7 @@ void detail::count_in_exit_status(const Error& error) noexcept try {
   // A program may do without a job that it could not form.
   if (!error.ends_job() || error.code() == Code::startup) return;
   // A launcher that is behind must not hold up the error. The report of any rank is enough.
-  if (const auto link = find_link()) {
+  if (const auto link = find_link(); link && !pe_is_after_global_exit()) {
     send_packet(link->socket, pack_request(kOwnReportRequest,
                                            {std::string(error.what()).substr(0, kLongestMessage)}));
   }

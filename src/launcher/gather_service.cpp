@@ -281,6 +281,8 @@ void GatherService::close(const std::string& reason, std::optional<int> culprit)
 }
 
 void GatherService::fail_if_closed() {
+  // Their own job has said whether a PE's exit is a failure. Their exit handlers go on without it.
+  if (closed_ && is_in_fence_ && board_.do_pes_finalize_mpi()) answer(pack({}));
   const bool mpi_waits = is_in_fence_ || !entering_mpi_.empty();
   if (!closed_ || (contributions_.empty() && !mpi_waits)) return;
   const std::string text = (mpi_waits ? "MPI cannot go on: " : "start-up failed: ") + *closed_;

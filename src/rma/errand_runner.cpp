@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/valgrind.hpp"
+#include "landfall/pe.hpp"
 #include "rma/ordinary_memory.hpp"
 #include "rma/run_atomic.hpp"
 
@@ -82,6 +83,11 @@ std::optional<ProcessMemory::Fault> apply_by_force(const Errand& errand, std::ui
 
 }  // namespace
 
+std::recursive_mutex& detail::pe_protection_mutex() noexcept {
+  static std::recursive_mutex mutex;
+  return mutex;
+}
+
 bool ErrandRunner::run() {
   Errands& errands = queues_.errands;
   bool has_worked = false;
@@ -105,7 +111,8 @@ bool ErrandRunner::run() {
 bool ErrandRunner::carry_out(const Errand& errand, std::byte* data) {
   const std::uint64_t address = queues_.exposed.address_of(errand.offset);
   const bool writes = errand.opcode != Opcode::read;
-  // Before the lock, so that a slow page does not hold back the rank's error.
+  const std::scoped_lock keeps_protection(detail::pe_protection_mutex());
+  // Before the other lock, so that a slow page does not hold back the rank's error.
   const bool is_plain = is_open({address, errand.bytes}, writes);
   mark_defined({data, errand.bytes});  // An earlier get may have left padding here.
   const std::scoped_lock lock(mutex_);

@@ -68,7 +68,8 @@ foreach(name near_put_into far_put_into near_get_from far_get_from)
 endforeach()
 shmem_case(puts_to_a_pe_that_dies failure "PE 5: .*rank 1 on node 0 died")
 shmem_case(put_to_a_relocated_constant 1 "shmem_putmem: dest .* is not symmetric")
-foreach(name statics_of_an_undumpable_pe own_atomics_on_a_static_count_too calls_pass_a_protected_page)
+foreach(name statics_of_an_undumpable_pe own_atomics_on_a_static_count_too calls_pass_a_protected_page
+             calls_may_race_with_mprotect)
   shmem_case(${name} 0 "^")
 endforeach()
 # LeakSanitizer cannot trace such a PE.
@@ -239,18 +240,19 @@ foreach(status 0 3)
              env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader $<TARGET_FILE:shmem_exit_within_mpi> ${status})
   set_tests_properties(shmem.global_exit_${status}_within_mpi PROPERTIES LABELS no-sanitizer)
 endforeach()
-add_executable(shmem_finalize_at_exit finalize_at_exit.c)
-target_link_libraries(shmem_finalize_at_exit PRIVATE landfall_shmem MPI::MPI_C)
-set(finalizes ${run} --grace 1h -- env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader
-              $<TARGET_FILE:shmem_finalize_at_exit>)
-shmem_test(mpi_finalize_after_a_death 137 "slow to finalize MPI" ${finalizes})
-shmem_test(mpi_finalize_after_global_exit 0 "MPI has ended" ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall
-           run -- env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self $<TARGET_FILE:shmem_finalize_at_exit>)
+include(endings_with_mpi.cmake)
+add_executable(shmem_idle_worker idle_worker.c)
+target_compile_definitions(shmem_idle_worker PRIVATE _GNU_SOURCE)
+target_link_libraries(shmem_idle_worker PRIVATE landfall_shmem Threads::Threads)
+# Only the file counts, however mpirun itself ends.
+shmem_test(handlers_run_before_a_failing_pe_is_gone 0 "^saved-in-time" sh -c
+           "rm -rf $0 && mkdir $0 && cd $0 && (timeout -k 5 60 \"$@\" || true) && ls" idle-worker
+           ${mpirun} $<TARGET_FILE:shmem_idle_worker>)
+set_tests_properties(shmem.handlers_run_before_a_failing_pe_is_gone PROPERTIES LABELS no-sanitizer)
 # With that setting, Open MPI 4 kills as promptly as 5.
 shmem_test(misuse_under_mpirun 1 "output of a computing PE" env OMPI_MCA_odls_base_sigkill_timeout=0
            ${mpirun} $<TARGET_FILE:shmem_cases> misuse_beside_a_computing_pe)
-set_tests_properties(shmem.mpi_finalize_after_a_death shmem.mpi_finalize_after_global_exit
-                     shmem.misuse_under_mpirun PROPERTIES LABELS no-sanitizer)
+set_tests_properties(shmem.misuse_under_mpirun PROPERTIES LABELS no-sanitizer)
 if(LANDFALL_FORTRAN AND NOT LANDFALL_SANITIZE)
   add_executable(shmem_buffered_output buffered_output.cpp write_unit.f90)
   target_link_libraries(shmem_buffered_output PRIVATE landfall_shmem Threads::Threads)

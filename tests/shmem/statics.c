@@ -105,6 +105,26 @@ CASE(calls_pass_a_protected_page) {
   EXPECT(words[0] == 5 && words[1] == 6);
 }
 
+CASE(calls_may_race_with_mprotect) {
+  enum { kRounds = 1000, kWords = 511 };
+  static long done;
+  long* words = (long*)parts[1];
+  long mine[kWords] = {0};
+  for (long round = 1; me == 0 && round <= kRounds; round++) {
+    mine[0] = round;
+    shmem_put(words, mine, kWords, 1);
+    shmem_quiet();
+    shmem_get(mine, words, kWords, 1);
+    EXPECT(mine[0] == round && shmem_atomic_fetch_inc(words + kWords, 1) == round - 1);
+  }
+  if (me == 0) shmem_atomic_set(&done, 1, 1);
+  for (int is_open = 1; me == 1 && !(is_open && shmem_test(&done, SHMEM_CMP_EQ, 1));) {
+    is_open = !is_open;
+    EXPECT(mprotect(words, kPart, is_open ? PROT_READ | PROT_WRITE : PROT_NONE) == 0);
+    usleep(10);
+  }
+}
+
 static int is_stopped(long process) {
   char text[64];
   char state = 0;

@@ -1,0 +1,37 @@
+# Programs that use MPI too, and whose job ends without shmem_finalize.
+
+function(shmem_mpi_test name status pattern)
+  shmem_test(${name} ${status} "${pattern}" ${run} --grace 1h --
+             env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader UCX_TLS=self,sm ${ARGN})
+  set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
+endfunction()
+
+add_executable(shmem_finalize_at_exit finalize_at_exit.c)
+target_link_libraries(shmem_finalize_at_exit PRIVATE landfall_shmem MPI::MPI_C)
+set(finalizes $<TARGET_FILE:shmem_finalize_at_exit>)
+set(all_ran "MPI has ended, and the next handler ran")
+shmem_mpi_test(mpi_finalize_after_a_death 137 "${all_ran}" ${finalizes} dies)
+shmem_mpi_test(mpi_finalize_after_global_exit 0 "${all_ran}" ${finalizes} computes)
+shmem_mpi_test(mpi_finalize_after_a_pe_is_gone 0 "${all_ran}" ${finalizes} is-gone)
+shmem_mpi_test(mpi_finalize_awaits_a_pe_that_saves 3 "PE 1: ${all_ran}" ${finalizes} saves)
+if(TARGET landfall_mpi)
+  set(preload LD_PRELOAD=$<TARGET_FILE:landfall_mpi>)
+  shmem_mpi_test(mpi_finalize_under_the_preload 0 "${all_ran}" ${preload} ${finalizes} computes)
+  foreach(status 0 3)
+    shmem_mpi_test(global_exit_${status}_beside_a_carried_call ${status} "the result of PE 1"
+                   ${preload} $<TARGET_FILE:shmem_exit_within_mpi> ${status} carried)
+  endforeach()
+endif()
+
+pkg_check_modules(MPICH QUIET IMPORTED_TARGET mpich)
+if(MPICH_FOUND)
+  add_executable(shmem_finalize_mpich finalize_at_exit.c)
+  target_link_libraries(shmem_finalize_mpich PRIVATE landfall_shmem PkgConfig::MPICH)
+  set(finalizes $<TARGET_FILE:shmem_finalize_mpich>)
+  shmem_mpi_test(mpich_finalize_after_a_death 137 "slow to finalize MPI" ${finalizes} dies)
+  shmem_mpi_test(mpich_finalize_after_global_exit 0 "slow to finalize MPI" ${finalizes} computes)
+  shmem_mpi_test(mpich_finalize_awaits_a_pe_that_saves 3 "PE 1: ${all_ran}" ${finalizes} saves)
+  add_executable(shmem_exit_in_mpi_handler exit_in_mpi_handler.c)
+  target_link_libraries(shmem_exit_in_mpi_handler PRIVATE landfall_shmem PkgConfig::MPICH)
+  shmem_mpi_test(global_exit_from_an_mpi_handler 5 "^" $<TARGET_FILE:shmem_exit_in_mpi_handler>)
+endif()
