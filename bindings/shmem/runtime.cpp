@@ -213,6 +213,10 @@ int limit_this_handler() try {
 
 /// For the first thread that ends this PE. Destructors would free memory that running threads use.
 [[noreturn]] void exit_with_handlers_if_alone(int status) {
+  // First, since a thread that the flush is starting has no name yet, and counts as the program's.
+  if (runtime != nullptr && runtime->process == getpid()) {
+    const std::scoped_lock awaits_the_watchers_flush(runtime->mutex);
+  }
   // This ends the threads of an idle OpenMP pool.
   constexpr int kSoftPause = 1;
   if (void* pause = dlsym(RTLD_DEFAULT, "omp_pause_resource_all"))
@@ -224,9 +228,6 @@ int limit_this_handler() try {
     guard_handlers_against_idle_threads();
   }
   at_mpi_finalize(limit_this_handler);
-  if (runtime != nullptr && runtime->process == getpid()) {
-    const std::scoped_lock awaits_the_watchers_flush(runtime->mutex);
-  }
   handlers_have_begun = true;
   std::exit(status);
 }

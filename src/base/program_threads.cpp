@@ -226,8 +226,13 @@ std::optional<std::string> threads_in(bool (SystemCall::*is_in_wait)() const,
   std::string state;
   for (const pid_t thread : threads) {
     if (waiting.contains(thread) || is_of_a_library(thread)) continue;
-    if (!(SystemCall(thread).*is_in_wait)()) return std::nullopt;
-    state += context_switches(thread);
+    if ((SystemCall(thread).*is_in_wait)()) {
+      state += context_switches(thread);
+      continue;
+    }
+    // One that has ended since the listing does not count, unless it has started another.
+    const std::set<pid_t> now = all_threads();
+    if (now.contains(thread) || !std::ranges::includes(threads, now)) return std::nullopt;
   }
   return state;
 }
