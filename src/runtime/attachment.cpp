@@ -83,7 +83,7 @@ Attachment attach(Bootstrap& bootstrap, Settings settings, const HeapRequest& he
 
   Attachment attachment;
   if (settings.port != 0) {
-    attachment.first_port = take_ports(settings.port, topology.ports());
+    attachment.first_port = take_ports(settings.port + topology.taken_ports, topology.ports());
     settings.port = job_port(settings, *attachment.first_port - settings.port);
   }
   const RailChoice choice = choose_rails(bootstrap, settings, topology);

@@ -11,6 +11,7 @@
 #include "base/hash.hpp"
 #include "base/mapping.hpp"
 #include "base/version.hpp"
+#include "runtime/port_range.hpp"
 
 namespace landfall {
 namespace {
@@ -68,6 +69,7 @@ std::string introduce(const Settings& settings, const HeapRequest& heap) {
                     static_cast<std::uint64_t>(settings.lanes),
                     soft_limit(RLIMIT_AS),
                     soft_limit(RLIMIT_FSIZE),
+                    static_cast<std::uint64_t>(count_taken_ports(settings.port)),
                     cpu_quota(),
                     {}};
   settings.job.copy(identity.job.data(), identity.job.size());

@@ -25,6 +25,7 @@ struct Identity {
   std::uint64_t lanes;
   std::uint64_t most_address_bytes;
   std::uint64_t most_file_bytes;
+  std::uint64_t taken_ports;  ///< By its other jobs, from LANDFALL_PORT on.
   CpuQuota quota;
   std::array<char, kLongestJobName> job;  ///< LANDFALL_JOB, padded with zeroes.
 };

@@ -82,6 +82,11 @@ Topology discover_topology(Bootstrap& bootstrap, const Settings& settings,
   const int node = topology.places[bootstrap.rank()].node;
   const Machine& machine = machines[identities[bootstrap.rank()].machine];
   topology.host = identities[bootstrap.rank()].host;
+  for (const Identity& identity : identities) {
+    if (identity.host == topology.host)
+      topology.taken_ports =
+          std::max<int>(topology.taken_ports, static_cast<std::uint16_t>(identity.taken_ports));
+  }
   topology.local_ranks = node_sizes[node];
   topology.machine_ranks = machine.ranks;
   topology.machine_rank = static_cast<int>(

@@ -30,6 +30,7 @@ struct Topology {
   CpuSet cpus;                   ///< LANDFALL_ENGINE_CPUS, or where the machine's ranks may run.
   bool ranks_are_bound = false;  ///< Each to cores of its own.
   int cpu_quota = 0;             ///< How many CPUs' worth of time those ranks may use.
+  int taken_ports = 0;           ///< From LANDFALL_PORT on, by their other jobs.
 
   // Among the job's ports on this machine, where the ranks' follow those of all engines.
   int first_engine_port() const { return machine_index * (lanes + 1); }

@@ -256,6 +256,13 @@ set(launcher ${MPIEXEC_EXECUTABLE})
 set(fortran ${MPI_Fortran_COMPILER})
 add_c_tests(MPI::MPI_C)
 add_launched_tests(MPI::MPI_C)
+add_executable(mpi_part_then_world part_then_world.c)
+target_link_libraries(mpi_part_then_world PRIVATE landfall MPI::MPI_C)
+add_test(NAME mpi.fixed_ports_beside_a_smaller_job
+         COMMAND unshare --map-root-user --net sh -c "ip link set lo up && exec \"$@\"" sh
+                 ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/landfall run --ranks-per-node 2,2 --port 9000 --
+                 env OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader $<TARGET_FILE:mpi_part_then_world>)
+set_tests_properties(mpi.fixed_ports_beside_a_smaller_job PROPERTIES TIMEOUT 120 LABELS no-sanitizer)
 set(interfaces mpif_h mpi mpi_f08)
 set(features F77_HEADER F90_MODULE F08_MODULE)
 foreach(interface feature IN ZIP_LISTS interfaces features)
