@@ -9,6 +9,7 @@
 #include "base/clock.hpp"
 #include "base/silence.hpp"
 #include "failure.hpp"
+#include "landfall/last_flush.hpp"
 #include "landfall/mpi.hpp"
 #include "landfall/pe.hpp"
 #include "settings/settings.hpp"
@@ -68,6 +69,7 @@ void Runtime::stop() {
   if (job_failure_raised()) return;
   // Leaving comes first, since it fails the calls of ranks that still expect this one.
   try {
+    detail::note_preload_leaving();
     runtime.job.leave();
   } catch (const Error&) {
     const detail::GlobalExit* pe = detail::pe_global_exit();

@@ -15,6 +15,10 @@ LANDFALL_API void flush_within(std::chrono::milliseconds patience) noexcept;
 /// The same for Fortran units alone.
 LANDFALL_API void flush_fortran_within(std::chrono::milliseconds patience) noexcept;
 
+/// The preload's Job is about to leave. A signal that has come after the program's own has left
+/// does not cut the run short.
+LANDFALL_API void note_preload_leaving() noexcept;
+
 /// It needs no memory.
 LANDFALL_API void flush_streams();
 

@@ -9,6 +9,7 @@
 **Why it stays.** Take a second run that has only the first job, and the same cut. Its other launchers never restart, so the cut-off rank's memory holds the only copy of the results.
 The cut-off launcher sees the same in both runs, for as long as the cut lasts. It must end its rank in the first, and must not in the second.
 To pause the rank and let it go on later would only make its write later. To forbid the restart would leave every machine that is lost between two jobs unreplaced.
+The others cannot tell a cut-off machine from a dead one either. So no protocol keeps all three: a dead machine is replaced, the only results survive a cut, and no old rank writes.
 
 A filter, as in `./model | sort`, is spared for the same reason. The first version killed it once its program had exited, as a tester (a model) found by reading.
 

@@ -1,5 +1,7 @@
 # SIGCONT from outside freed ranks that their launcher had paused
 
+**Open in part.**
+
 **Found by** an independent tester (a model).
 
 **How it showed.** A replaced machine was suspended and resumed, and its rank wrote on.
@@ -10,4 +12,8 @@
 
 **Cost.** It reads `/proc` that often during the pause.
 
-**Test.** `restart.leavers.CutLeavers`.
+**Why the rest stays.** No process can block SIGCONT, and a machine's processes resume in any order. A freezer would hold, but needs a control group that the launcher does not own.
+So would `ptrace`, which many sites forbid and a debugger excludes. Neither was built, since neither would make a suspended machine safe: let the suspension begin just before the launcher's pause,
+and the rank [writes as it wakes](woken-machine-appends-stale-output.md), before any code of Landfall has run. To kill the ranks in place of the pause would fail a job for a short cut.
+
+**Test.** `restart.leavers.CutLeavers`, and `known.sigcont-frees-replaced-ranks` for what is left.

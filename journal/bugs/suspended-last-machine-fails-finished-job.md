@@ -8,4 +8,6 @@
 
 **Cost.** Launchers also wait for one that was killed [behind a proxy that stays open](half-closing-proxy-loses-failure.md).
 
+**Cost.** A launcher that has died without a word behind a proxy is awaited until the proxy closes.
+
 **Test.** `launch.rendezvous.Endings`.

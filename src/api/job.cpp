@@ -20,9 +20,13 @@
 namespace landfall {
 namespace {
 
+std::atomic<bool> has_last_job_left = false;
+thread_local bool ignores_signal = false;
+
 Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
   auto* const hook = dynamic_cast<WaitingHook*>(bootstrap.get());  // The session keeps it.
   note_next_job();
+  has_last_job_left = false;
   const auto registration = std::make_shared<Registration>(*bootstrap);
   const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), heap);
   session->registration = registration;
@@ -43,10 +47,11 @@ Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
 }
 
 RunEnd agree_on_end(Team::State& world, const Registration& registration) {
+  const bool was_told = !std::exchange(ignores_signal, false) && launcher_has_told_to_end();
   auto worst =
       static_cast<std::uint64_t>(judge_end({.have_left = true,
                                             .is_marked_unfinished = registration.is_unfinished(),
-                                            .was_told_to_end = launcher_has_told_to_end()}));
+                                            .was_told_to_end = was_told}));
   world.vote({.operation = Operation::parting,
               .scalar = Scalar::u64,
               .reduction = Reduction::max,
@@ -77,6 +82,8 @@ std::unique_ptr<Bootstrap> usable(std::unique_ptr<Bootstrap> bootstrap) {
 }
 
 }  // namespace
+
+void detail::note_preload_leaving() noexcept { ignores_signal = has_last_job_left; }
 
 Job::Job() : Job(detect_bootstrap()) {}
 
@@ -149,6 +156,7 @@ void Job::leave() {
   }
   session_->registration->left();
   session_->report_leaving();
+  has_last_job_left = true;
   Session::Call call(*session_, Session::Call::Finishing{});
   call.await_end();
   call.await_unlocked([&] {

@@ -30,9 +30,13 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   target_compile_definitions(late_finalize PRIVATE _GNU_SOURCE)
   target_link_libraries(late_finalize PRIVATE PkgConfig::LATE_MPICH)
   set_target_properties(late_finalize PROPERTIES C_VISIBILITY_PRESET default)
-  add_restart_tests(mpi_endings LateFinalize AfterAJob LostHosts)
+  add_executable(joining_model joining_model.c)
+  target_compile_definitions(joining_model PRIVATE _GNU_SOURCE)
+  target_link_libraries(joining_model PRIVATE landfall PkgConfig::LATE_MPICH)
+  add_restart_tests(mpi_endings LateFinalize AfterAJob OwnJobs LostHosts)
   set_tests_properties(restart.mpi_endings.LateFinalize restart.mpi_endings.LostHosts
-                       restart.mpi_endings.AfterAJob PROPERTIES LABELS no-sanitizer PROCESSORS 2)
-  set_property(TEST restart.mpi_endings.LateFinalize APPEND PROPERTY ENVIRONMENT
+                       restart.mpi_endings.AfterAJob restart.mpi_endings.OwnJobs
+                       PROPERTIES LABELS no-sanitizer PROCESSORS 2)
+  set_property(TEST restart.mpi_endings.LateFinalize restart.mpi_endings.OwnJobs APPEND PROPERTY ENVIRONMENT
                MPI_PRELOAD=$<TARGET_FILE:landfall_mpi>)
 endif()

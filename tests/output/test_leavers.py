@@ -1,6 +1,7 @@
 """Ranks that get no error, and must not write beside their successors all the same."""
 
 import os
+import re
 import signal
 import sys
 import time
@@ -115,6 +116,20 @@ class Sleepers(LeaverTest):
         os.kill(keeper, signal.SIGCONT)
         self.await_text(PAUSING)
         self.finish_with(0, 1, 2)
+
+    def test_hold_back_no_error_for_a_silent_launcher_that_cannot_have_replaced_them(self):
+        for machine in range(3):
+            with mock.patch.dict(os.environ, LD_PRELOAD=str(BIN / "libhidden_pause.so")):
+                self.boot(machine, "--max-restarts 1 --silence 10min", "env", "-u", "LD_PRELOAD",
+                          SAVER, "say=ready", "await_error")
+        self.await_text("ready", 2)
+        self.signal_all(2, signal.SIGSTOP)
+        (self.folder / "slept").symlink_to("601")
+        time.sleep(0.5)  # If the launchers have yet to notice, the test is only easier.
+        self.signal_all(1, signal.SIGKILL, "saving_rank")
+        wait_for(lambda: re.search("rank 0: .*rank 1", self.text), "the error")
+        for machine in range(3):
+            self.kill(machine)
 
 
 class Orphans(ReplacementTest):

@@ -1,6 +1,7 @@
 """MPI programs whose launcher learns of MPI_Finalize late, and hosts that are lost."""
 
 import os
+import signal
 
 from harness import BIN, LANDFALL, LaunchTest, main
 from test_hosts import SAVER, HostsTest
@@ -39,6 +40,19 @@ class AfterAJob(LaunchTest):
 
     def test_the_launcher_ends_it_and_not_only_its_script(self):
         self.assertNotIn("has returned", self.give_up("--checkpoint-dir saved"))
+
+
+class OwnJobs(LaunchTest):
+    def terminated(self, when):
+        job = self.launch("--nodes 2", *ON_ONE_MACHINE, "LD_PRELOAD=" + os.environ["MPI_PRELOAD"],
+                          BIN / "joining_model", when)
+        job.await_text("ready", 2)
+        job.process.terminate()
+        return job
+
+    def test_and_not_that_of_the_preload_say_whether_a_signal_came_in_time(self):
+        self.succeeds(self.terminated("after"))
+        self.stops(self.terminated("before"), signal.SIGTERM)
 
 
 class LostHosts(HostsTest):

@@ -51,6 +51,22 @@ class Deaths(ExitTest):
         self.check(self.launched, ("handler", "status"))
 
 
+class FullDisks(ExitTest):
+    def test_without_a_launcher_or_an_inode_each_rank_still_counts(self):
+        for spare, end, answer in ("", "raise=9@1", 1), ("disk/1", "raise=9@2", 1), ("", "", 0):
+            script = f"""cd $(mktemp -dp .) && mkdir disk &&
+                mount -t tmpfs -o nr_inodes=50 tmpfs disk && : > said || exit
+                for rank in 0 1 2; do LANDFALL_RANK=$rank {SAVER} save=1 wait_for_disk \
+                    await_file=go leave {end} >> said & done
+                until [ $(grep -c 'the disk has it' said) = 3 ]; do sleep 0.05; done
+                seq -f disk/%g 50 | xargs touch 2> /dev/null
+                rm -f {spare}; touch go; wait; {LANDFALL} finished disk/saved; echo answer $?"""
+            job = self.start("unshare", "--map-root-user", "--mount", "sh", "-c", script,
+                             env={"OWN_BOOTSTRAP": "files", "LANDFALL_SIZE": "3",
+                                  "LANDFALL_CHECKPOINT_DIR": "disk/saved"})
+            self.assertIn(f"answer {answer}", self.succeeds(job))
+
+
 class ShortCuts(ExitTest):
     def test_the_launcher_answers_for_a_program_that_skips_exit(self):
         for how in "_exit", "exec":

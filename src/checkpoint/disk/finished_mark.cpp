@@ -1,5 +1,7 @@
 #include "checkpoint/disk/finished_mark.hpp"
 
+#include <algorithm>
+#include <cstdlib>
 #include <future>
 #include <thread>
 
@@ -58,6 +60,56 @@ bool change_on_thread(const FinishedMarks& marks, const MarkChange& change, cons
   return true;
 }
 
+/// With a number, it stands for that many ranks for whose files the disk had no room.
+std::string counter_prefix(const Tenancy& tenancy) {
+  return leaving_prefix(tenancy.claim().id) + "count-";
+}
+
+/// A rename needs no room, and the claim can do without its first copy. False if it has no other.
+bool make_counter(const Tenancy& tenancy, std::uint64_t ranks) {
+  Storage& storage = tenancy.folder().storage();
+  const Path claim = tenancy.home_of_mark();
+  const bool has_copy = std::ranges::any_of(storage.list(claim), [&](const std::string& name) {
+    return unless_damaged([&] { return read_claim(storage, claim / name, sizeof(Beat)); })
+        .has_value();
+  });
+  if (has_copy)
+    storage.rename(claim / kOwnerFile, claim / (counter_prefix(tenancy) + std::to_string(ranks)));
+  return has_copy;
+}
+
+/// Returns whether the claim had a counter.
+bool count_down(const Tenancy& tenancy, const Path& claim, std::uint64_t ranks) {
+  Storage& storage = tenancy.folder().storage();
+  const std::string prefix = counter_prefix(tenancy);
+  std::uint64_t count = 0;
+  for (const std::string& name : storage.list(claim)) {
+    if (name.starts_with(prefix))
+      count = std::max<std::uint64_t>(count, std::strtoul(&name[prefix.size()], nullptr, 10));
+  }
+  // Other ranks rename it too, but only downwards.
+  for (; count > 0; --count) {
+    try {
+      storage.rename(claim / (prefix + std::to_string(count)),
+                     claim / (count > ranks ? prefix + std::to_string(count - ranks) : kOwnerFile));
+      return true;
+    } catch (const DiskError& error) {
+      if (!error.is_absence()) throw;
+    }
+  }
+  return false;
+}
+
+bool remove_if_there(Storage& storage, const Path& file) {
+  bool is_there = true;
+  try {
+    storage.open(file);
+  } catch (const DiskError& error) {
+    is_there = !error.is_absence();
+  }
+  return storage.remove_entry(file) && is_there;
+}
+
 void remove_leaving_files(const Tenancy& tenancy, const FinishedMark& mark) {
   const Folder& folder = tenancy.folder();
   Storage& storage = folder.storage();
@@ -70,14 +122,18 @@ void remove_leaving_files(const Tenancy& tenancy, const FinishedMark& mark) {
     const Path claim = folder.path_of_claim(number);
     const std::vector<std::string> names =
         lists ? storage.list(claim) : std::vector(own.begin(), own.end());
-    bool has_changed = false;
-    for (const std::string& name : names)
-      has_changed |= own.contains(name) && storage.remove_entry(claim / name);
+    std::size_t lacking = own.size();
+    for (const std::string& name : names) {
+      if (own.contains(name) && remove_if_there(storage, claim / name)) --lacking;
+    }
+    const bool has_changed =
+        (lacking > 0 && count_down(tenancy, claim, lacking)) || lacking < own.size();
     try {
       if (has_changed) storage.sync_folder(claim);
     } catch (const DiskError& error) {
       if (!error.is_absence()) throw;
     }
+    if (has_changed) return;
   }
 }
 
@@ -108,8 +164,14 @@ void ask_for_confirmations(const Tenancy& tenancy) try {
   tenancy.check();
   const Folder& folder = tenancy.folder();
   const Path claim = tenancy.home_of_mark();
-  for (std::uint64_t rank = 0; rank < tenancy.claim().owner.ranks; ++rank)
-    folder.storage().create(claim / (leaving_prefix(tenancy.claim().id) + std::to_string(rank)));
+  const std::uint64_t ranks = tenancy.claim().owner.ranks;
+  std::uint64_t rank = 0;
+  try {
+    for (; rank < ranks; ++rank)
+      folder.storage().create(claim / (leaving_prefix(tenancy.claim().id) + std::to_string(rank)));
+  } catch (const DiskError& error) {
+    if (!error.is_lack_of_room() || !make_counter(tenancy, ranks - rank)) throw;
+  }
   folder.storage().sync_folder(claim);
 } catch (const Superseded&) {
   // There will be no mark either.

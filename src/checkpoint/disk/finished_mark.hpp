@@ -11,8 +11,8 @@
 
 // A Job marks its folder as it leaves, but its program may have yet to write the results, and a
 // rank that is killed can tell nobody. So the mark counts only once it is confirmed for every rank.
-// That removes a file, which needs no room. A disk that had none for those files relies on the mark
-// being revoked.
+// That removes a file, which needs no room. On a disk that had none for those files, the ranks
+// count down in the name of another.
 
 namespace landfall::disk {
 

@@ -41,10 +41,22 @@ bool AttemptAgreement::may_be_replaced() const {
          (guides.empty() ? is_outvoted(&self_) : std::ranges::all_of(guides, is_outvoted));
 }
 
-bool AttemptAgreement::has_heard_all_within(Duration time) const {
-  return self_.role != Role::stand_in && std::ranges::all_of(roster_.all(), [&](const auto& each) {
-           return each.second.has_exited() || awake_ - each.second.heard_at < time;
-         });
+bool AttemptAgreement::has_heard_enough_within(Duration time) const {
+  if (self_.role == Role::stand_in) return false;
+  const auto is_unheard = [&](const auto& each) {
+    return !each.second.has_exited() && awake_ - each.second.heard_at >= time;
+  };
+  if (std::ranges::none_of(roster_.all(), is_unheard)) return true;
+  // One that has exited, or is not listed here, may have voted too. So may a predecessor.
+  CastVotes others;
+  for (int launcher = 0; launcher < launchers(); ++launcher) others.emplace(launcher, kAnyVote);
+  for (const auto& each : roster_.all()) {
+    const auto& [id, peer] = each;
+    if (!is_unheard(each) && !peer.has_exited() && peer.status.run == self_.run &&
+        is_on(*self_.roll, id.launcher, id.incarnation))
+      others.erase({id.launcher, kAnyVote});
+  }
+  return !missing_votes(*self_.roll, others).empty();
 }
 
 std::uint32_t AttemptAgreement::find_oldest_ranks() const {

@@ -154,7 +154,8 @@ class AttemptAgreement {
   bool is_replaced() const { return self_.newest_ballot > plan_.ballot; }
   /// Whether the ranks of all earlier attempts are gone, or have had the time to be killed.
   bool are_old_ranks_gone() const;
-  bool has_heard_all_within(Duration time) const;
+  /// Whether any restart would have needed a launcher that has been heard within that time.
+  bool has_heard_enough_within(Duration time) const;
   /// Whether the launcher may exit. It stays until the others know how the job has ended.
   bool is_over() const;
   /// Once it is over: whether the others may go on, and so need its vote from a successor.

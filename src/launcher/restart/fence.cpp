@@ -21,7 +21,7 @@ void AttemptFence::advance(Time now) {
   advanced_at_ += gap;
   if (gap >= silence_ && agreement_.may_restart()) woke_at_ = now;
   if (woke_at_ && (now - *woke_at_ > silence_ + kCallingAgain + kTimeToFence ||
-                   agreement_.has_heard_all_within(now - *woke_at_ - kTimeForOldNews)))
+                   agreement_.has_heard_enough_within(now - *woke_at_ - kTimeForOldNews)))
     woke_at_.reset();
   const bool is_in_doubt = woke_at_.has_value();
   // A rank that gets its error exits, which flushes its buffers.
