@@ -31,12 +31,12 @@ std::uintptr_t comm_self() {
 
 }  // namespace
 
-bool has_mpi_finalized() { return answers_yes("PMPI_Finalized"); }
+bool is_mpi_running() { return answers_yes("PMPI_Initialized") && !answers_yes("PMPI_Finalized"); }
 
 // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, newest first.
 void at_mpi_finalize(int (*first)()) {
   const std::uintptr_t self = comm_self();
-  if (self == 0 || !answers_yes("PMPI_Initialized") || has_mpi_finalized()) return;
+  if (self == 0 || !is_mpi_running()) return;
   if (is_called_by_mpi()) return;  // MPICH would abort over its own lock.
   const auto copy_nothing =
       +[](void*, int, void*, void*, void*, int* copies) { return *copies = 0; };

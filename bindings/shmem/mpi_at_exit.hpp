@@ -4,7 +4,7 @@ namespace landfall::shmem {
 
 /// If the program has started MPI, a later MPI_Finalize begins with `first`, which must return 0.
 void at_mpi_finalize(int (*first)());
-/// Any thread may ask. Open MPI says yes before it waits for the other ranks.
-bool has_mpi_finalized();
+/// Any thread may ask. Open MPI says no before its MPI_Finalize waits for the other ranks.
+bool is_mpi_running();
 
 }  // namespace landfall::shmem

@@ -31,6 +31,7 @@ namespace landfall::shmem {
 namespace {
 
 constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
+constexpr std::string_view kWaitsInMpi = ", and its exit handler waits in MPI_Finalize";
 constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
 constexpr auto kTimeToSeeParking = kWatchPeriod / 10;
 /// The thread that ends the PE may need a lock that a parked one holds.
@@ -48,6 +49,13 @@ std::optional<int> global_exit_status(const Error& error) {
   return static_cast<int>(std::strtol(text + kGlobalExit.size(), nullptr, 10));
 }
 
+std::atomic<bool> main_has_begun_exit = false;
+
+/// Whether a failing PE has only tired of waiting for this one's exit handlers, which then go on.
+bool spares_this_pe(const Error& error) {
+  return main_has_begun_exit && std::strstr(error.what(), kWaitsInMpi.data()) != nullptr;
+}
+
 /// The usual launcher, to which shmem_global_exit(0) is a good end although it aborts the job.
 class Launcher final : public Bootstrap {
  public:
@@ -62,7 +70,7 @@ class Launcher final : public Bootstrap {
     // `landfall run` names the PE, and may restart. mpiexec would kill PEs that are still exiting.
     const std::optional<int> status = global_exit_status(error);
     if (status == 0 || (status && !is_under_landfall_run())) return left();
-    actual_->report(error);
+    if (is_under_landfall_run() || !spares_this_pe(error)) actual_->report(error);
   }
 
  private:
@@ -93,6 +101,7 @@ std::atomic<int> ending_status = EXIT_FAILURE;
 std::atomic<bool> announced = false;
 std::atomic<bool> preload_has_lost_a_pe = false;
 std::atomic<Time> earliest_exit;
+std::atomic<Duration> time_to_stay;
 int exit_status = 0;
 
 /// False if another thread was first, or this one already runs exit handlers.
@@ -138,7 +147,7 @@ void allow_for_others(int status, const Error* error = nullptr) {
     time = error->code() == Code::rank_aborted ? time * 3 / 2 : 3 * kWatchPeriod;
   }
   Time unset;
-  earliest_exit.compare_exchange_strong(unset, clock_now() + time);
+  if (earliest_exit.compare_exchange_strong(unset, clock_now() + time)) time_to_stay = time;
 }
 
 void await_others() { std::this_thread::sleep_for(earliest_exit.load() - clock_now()); }
@@ -189,22 +198,38 @@ void guard_handlers_against_idle_threads() try {
 
 /// After shmem_global_exit, the awaited PE may only be slow to save its results.
 bool may_finalize_in_vain() {
-  return announced ||
-         ((preload_has_lost_a_pe || detail::pe_has_any_skipped()) && !has_mpi_finalized());
+  return announced || ((preload_has_lost_a_pe || detail::pe_has_any_skipped()) && is_mpi_running());
 }
 
-/// For a handler that calls MPI_Finalize, which may wait for PEs that are gone.
+/// This PE exits with an error, and the others may be waiting for it in a call.
+void abort_from_mpi_finalize() {
+  const std::scoped_lock keeps_from_leaving(runtime->mutex);
+  if (!runtime->watching || !begin_ending(Ending::after_exit_handlers)) return;
+  runtime->job.abort(fmt::format("exit status {}{}", ending_status.load(), kWaitsInMpi));
+  allow_for_others(ending_status);
+}
+
+/// For a handler that calls MPI_Finalize, which may wait for PEs that never come.
 int limit_this_handler() try {
   detail::pe_note_mpi_finalize();
   static std::atomic<bool> has_returned = false;
-  if (std::atexit([] { has_returned = true; }) != 0) return 0;  // That one runs next.
-  start_quiet_thread([] {
-    for (Duration waited{}; waited < kTimeToFinalize;) {
+  const auto note_return = [] {
+    has_returned = true;
+    // The others' later handlers begin only now.
+    if (const Duration time = time_to_stay; time != Duration()) earliest_exit = clock_now() + time;
+  };
+  if (std::atexit(note_return) != 0) return 0;  // That one runs next.
+  const auto runs_out_of_time = [](bool (*counts)()) {
+    for (Duration waited{}; waited < kTimeToFinalize && !has_returned;) {
+      if (counts()) waited += kWatchPeriod;
       std::this_thread::sleep_for(kWatchPeriod);
-      if (has_returned) return;
-      if (may_finalize_in_vain()) waited += kWatchPeriod;
     }
-    skip_handlers(ending_status, "one is slow to finalize MPI in a job that has ended");
+    return !has_returned;
+  };
+  start_quiet_thread([=] {
+    if (is_member() && runs_out_of_time([] { return true; })) abort_from_mpi_finalize();
+    if (runs_out_of_time(may_finalize_in_vain))
+      skip_handlers(ending_status, "one is slow to finalize MPI in a job that has ended");
   }).detach();
   return 0;
 } catch (const std::exception&) {
@@ -285,7 +310,7 @@ void watch() {
     // Before another PE's exit makes the launcher kill this one.
     if (const std::scoped_lock lock(runtime->mutex); ending == Ending::not_yet) flush_output();
     // A thread that is in a call gets time to notice, since it can exit the normal way.
-    if (nap() && begin_ending(Ending::abruptly)) {
+    if (nap() && !spares_this_pe(error) && begin_ending(Ending::abruptly)) {
       exit_between_calls(announce("between calls", error));
     }
   }
@@ -296,10 +321,10 @@ void watch() {
 
 /// Only a handler of on_exit learns the status. ISO C leaves that name to programs, so this takes
 /// the C library's own.
-void note_status_at_exit() {
+void at_exit_with_status(void (*handler)(int, void*)) {
   using OnExit = int (*)(void (*)(int, void*), void*);
   void* function = dlsym(dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "on_exit");
-  reinterpret_cast<OnExit>(function)([](int status, void*) { exit_status = status; }, nullptr);
+  reinterpret_cast<OnExit>(function)(handler, nullptr);
 }
 
 /// A mask would only send them to a parked thread.
@@ -339,13 +364,23 @@ void ignore_caught_signals() {
 /// its thread's objects before it takes the first handler, and nothing else destroys the main
 /// thread's.
 struct MainThreadsExit {
-  ~MainThreadsExit() { park_if_another_thread_exits(); }
+  ~MainThreadsExit() {
+    park_if_another_thread_exits();
+    if (!is_member() || !is_mpi_running()) return;
+    main_has_begun_exit = true;
+    // The newest handler runs first.
+    at_exit_with_status([](int status, void*) {
+      if (status == 0 || !is_member()) return;
+      ending_status = status;
+      at_mpi_finalize(limit_this_handler);
+    });
+  }
 };
 
 }  // namespace
 
 void join(const HeapRequest& heap) {
-  if (runtime == nullptr) note_status_at_exit();
+  if (runtime == nullptr) at_exit_with_status([](int status, void*) { exit_status = status; });
   if (gettid() == getpid()) thread_local const MainThreadsExit kWatch;
   delete std::exchange(runtime, nullptr);
   runtime = new Runtime(heap);

@@ -1,5 +1,6 @@
 /* Exit handlers call MPI_Finalize. The argument says what PE 0 does as the job ends: it "dies",
- * "computes", "is-gone" before the others make that call, or "saves" for long in a handler. */
+ * "computes", "is-gone" before the others make that call, or "saves" for long in a handler.
+ * Or it "fails" by returning 3, or saves while "all-fail". */
 #include <mpi.h>
 #include <shmem.h>
 #include <signal.h>
@@ -38,9 +39,11 @@ int main(int argc, char** argv) {
   }
   shmem_init();
   me = shmem_my_pe();
+  if (strcmp(argv[1], "all-fail") == 0) return me != 0 || atexit(save) == 0 ? 3 : 2;
   if (me == 0) {
     shmem_wait_until(&others, SHMEM_CMP_EQ, shmem_n_pes() - 1);
     if (strcmp(argv[1], "dies") == 0) raise(SIGKILL);
+    if (strcmp(argv[1], "fails") == 0) return 3;
     if (strcmp(argv[1], "saves") == 0 && atexit(save) == 0) shmem_global_exit(3);
     __atomic_store_n(&others, -1, __ATOMIC_SEQ_CST);
     for (;;) pause();
