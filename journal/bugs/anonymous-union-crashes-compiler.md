@@ -6,4 +6,6 @@
 
 **Fix.** Unions are refused before the bit cast.
 
+**Cost.** None.
+
 **Test.** `PointerFree.JudgesAnAnonymousUnion`.

@@ -11,4 +11,6 @@ its way from the step to the status.
 **Fix.** Fewer throws would only move the limit. So a call on an array stops after 4,096 failures, and gives the rest `MPI_ERR_PENDING`, as MPI allows.
 The library's own thread, which held the table of requests while it failed each, stops with the job.
 
-**Test.** `Paused.AmongVeryManyRequests`, under both MPIs.
+**Cost.** A program must call again for the requests that are left pending.
+
+**Test.** `Paused.AmongVeryManyRequests`, under both MPIs, and `mpi.an_error_among_100000_requests_comes_in_time`.

@@ -18,4 +18,4 @@ though not on others, so there the PE says that it skips the remaining handlers.
 
 **Cost.** Under MPICH such a job takes 4 s to end.
 
-**Test.** `shmem.mpi_finalize_*`, `shmem.mpich_finalize_*` and `shmem.global_exit_from_an_mpi_handler`.
+**Test.** `shmem.mpi_finalize_*`, `shmem.mpich_finalize_*` and `shmem.global_exit_from_an_mpi_handler`. The expected failure is `known.mpiexec-waits-for-pe-that-computed`.

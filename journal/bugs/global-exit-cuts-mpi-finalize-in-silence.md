@@ -6,4 +6,6 @@
 
 **Fix.** That is undone. The call gets a deadline, and only after a failure.
 
+**Cost.** [The call could wait for a PE that computed](global-exit-0-hangs-in-mpi-finalize.md).
+
 **Test.** `shmem.mpi_finalize_after_global_exit`.

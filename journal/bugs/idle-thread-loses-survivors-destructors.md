@@ -13,4 +13,4 @@ Nor can it end the job before its handlers, which may still make calls.
 
 **Cost.** Under `mpirun` such a job ends 2 s later.
 
-**Test.** `shmem.handlers_run_before_a_failing_pe_is_gone`.
+**Test.** `shmem.handlers_run_before_a_failing_pe_is_gone`. The expected failure `known.foreign-launcher-kills-pes-unflushed` has what is left, and a PE that is killed.

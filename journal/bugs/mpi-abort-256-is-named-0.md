@@ -6,4 +6,6 @@
 
 **Fix.** Such a code counts as 1 in both.
 
+**Cost.** None.
+
 **Test.** `test_mpi_abort_names_the_status_that_the_job_gets` in `launched.Endings`.

@@ -6,4 +6,6 @@
 
 **Fix.** It returns after each call.
 
+**Cost.** None.
+
 **Test.** `unit.Strangers.CannotKeepTheServerOfMpiFromItsRanks`.

@@ -6,4 +6,6 @@
 
 **Fix.** That is undone.
 
+**Cost.** [Such a rank can hang again](own-handler-hangs-in-mpi-call.md).
+
 **Test.** None in the project. The tester's script passes.

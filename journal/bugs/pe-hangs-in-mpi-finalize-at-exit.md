@@ -12,4 +12,6 @@ After those the PE says that it skips the rest.
 **Tried and undone.** The callback called `exit` again, so that glibc went on with the next handler. An independent tester (a model) lost an `ofstream` that way with status 0,
 and a second, guarded `MPI_Finalize` hung within the first.
 
+**Cost.** A PE that runs out of those 4 s loses its later handlers.
+
 **Test.** `shmem.mpi_finalize_after_a_death` and `shmem.mpi_finalize_after_global_exit`.

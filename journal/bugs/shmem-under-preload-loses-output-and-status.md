@@ -8,4 +8,6 @@
 
 **Fix.** The preload leaves a PE's end to OpenSHMEM.
 
+**Cost.** Such a PE ends up to 350 ms later.
+
 **Test.** `shmem.global_exit_under_the_preload`.

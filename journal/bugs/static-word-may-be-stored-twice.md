@@ -7,4 +7,6 @@ first byte. So a longer put that begins within a word stores a later word in two
 
 **Fix.** [A thread of the target](static-atomic-is-lost.md) stores each aligned word with one instruction.
 
+**Cost.** That of [the thread](static-atomic-is-lost.md).
+
 **Test.** `shmem.no_call_sees_a_torn_word`, which now also polls with plain loads.

@@ -8,4 +8,6 @@
 
 **Fix.** The probe reports nothing, and each slot is marked as defined before its use.
 
+**Cost.** None.
+
 **Test.** `shmem.padding_under_valgrind`.

@@ -256,6 +256,16 @@ set(launcher ${MPIEXEC_EXECUTABLE})
 set(fortran ${MPI_Fortran_COMPILER})
 add_c_tests(MPI::MPI_C)
 add_launched_tests(MPI::MPI_C)
+add_executable(mpi_many_requests many_requests.c)
+target_link_libraries(mpi_many_requests PRIVATE MPI::MPI_C)
+# Only the file counts, however mpirun itself ends. It times the manual's 5 s.
+add_test(NAME mpi.an_error_among_100000_requests_comes_in_time
+         COMMAND sh -c "rm -f $0 && (timeout -k 5 200 \"$@\" || true) && cat $0 && grep -q '^in time' $0"
+                 many-requests ${in_own_tmpdir} ${launcher} -n 2 sh -c
+                 "LANDFALL_NODE=$OMPI_COMM_WORLD_RANK$PMI_RANK LD_PRELOAD=$0 exec $1"
+                 $<TARGET_FILE:landfall_mpi> $<TARGET_FILE:mpi_many_requests>)
+set_tests_properties(mpi.an_error_among_100000_requests_comes_in_time PROPERTIES
+                     TIMEOUT 300 RUN_SERIAL ON LABELS no-sanitizer ENVIRONMENT "${environment}")
 add_executable(mpi_part_then_world part_then_world.c)
 target_link_libraries(mpi_part_then_world PRIVATE landfall MPI::MPI_C)
 add_test(NAME mpi.fixed_ports_beside_a_smaller_job

@@ -234,6 +234,9 @@ TEST(PointerFree, AcceptsWhatTheCompilerShowsToBePlain) {
 #endif
 }
 
+template <class Member>
+constexpr int kRefusedBesideOptional = kRefused<Last<Member>, First<Last<Member>>>;
+
 TEST(PointerFree, RefusesNoPlainData) {
   expect_refused<bool, std::uintptr_t, long double, Colour, Empty, Particle, Name,
                  std::optional<Name>, Metres, MoveOnly, CopyOnly, Vector, int Particle::*,
@@ -241,10 +244,10 @@ TEST(PointerFree, RefusesNoPlainData) {
                  std::chrono::system_clock::time_point, std::optional<bool>,
                  std::variant<int, Name>, std::array<int, 0>>(0);
   expect_refused<Dual, const Dual, Names>(0);
-  // Beside a union, as in an optional, these would need kIsPlainData.
-  EXPECT_EQ((kRefused<Bits, Last<Bits>, InArray<Bits>, Greedy, First<Greedy>, InArray<Greedy>,
-                      DualWithoutDefault, First<DualWithoutDefault>>),
-            0);
+  // known.plain-data-is-refused has the five ways that are left out.
+  EXPECT_EQ(kRefusedWays<Bits>, kRefused<Derived<Bits>>);
+  EXPECT_EQ(kRefusedWays<Greedy>, kRefusedBesideOptional<Greedy>);
+  EXPECT_EQ(kRefusedWays<DualWithoutDefault>, kRefusedBesideOptional<DualWithoutDefault>);
 #ifndef __clang__  // Before 16, it cannot compile the views of libstdc++.
   expect_refused<std::ranges::iota_view<int, int>>(0);
 #endif

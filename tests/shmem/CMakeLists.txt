@@ -241,14 +241,19 @@ foreach(status 0 3)
   set_tests_properties(shmem.global_exit_${status}_within_mpi PROPERTIES LABELS no-sanitizer)
 endforeach()
 include(endings_with_mpi.cmake)
-add_executable(shmem_idle_worker idle_worker.c)
-target_compile_definitions(shmem_idle_worker PRIVATE _GNU_SOURCE)
-target_link_libraries(shmem_idle_worker PRIVATE landfall_shmem Threads::Threads)
-# Only the file counts, however mpirun itself ends.
-shmem_test(handlers_run_before_a_failing_pe_is_gone 0 "^saved-in-time" sh -c
-           "rm -rf $0 && mkdir $0 && cd $0 && (timeout -k 5 60 \"$@\" || true) && ls" idle-worker
-           ${mpirun} $<TARGET_FILE:shmem_idle_worker>)
-set_tests_properties(shmem.handlers_run_before_a_failing_pe_is_gone PROPERTIES LABELS no-sanitizer)
+set(programs idle_worker late_timer)
+set(cases handlers_run_before_a_failing_pe_is_gone no_timer_rings_after_the_destructors)
+set(files saved-in-time ignored)
+foreach(program name file IN ZIP_LISTS programs cases files)
+  add_executable(shmem_${program} ${program}.c)
+  target_compile_definitions(shmem_${program} PRIVATE _GNU_SOURCE)
+  target_link_libraries(shmem_${program} PRIVATE landfall_shmem Threads::Threads)
+  # Only the file counts, however mpirun itself ends.
+  shmem_test(${name} 0 "^${file}" sh -c
+             "rm -rf $0 && mkdir $0 && cd $0 && (timeout -k 5 60 \"$@\" || true) && ls" ${name}
+             ${mpirun} $<TARGET_FILE:shmem_${program}>)
+  set_tests_properties(shmem.${name} PROPERTIES LABELS no-sanitizer)
+endforeach()
 # With that setting, Open MPI 4 kills as promptly as 5.
 shmem_test(misuse_under_mpirun 1 "output of a computing PE" env OMPI_MCA_odls_base_sigkill_timeout=0
            ${mpirun} $<TARGET_FILE:shmem_cases> misuse_beside_a_computing_pe)
