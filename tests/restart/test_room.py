@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -73,6 +74,54 @@ class SoleHeirs(RoomTest):
         self.await_text("restored 1 whole", self.NODES)
         wait_for(lambda: sum(self.held(3).values()) < 2.5 * PIECE, "what it passed on to be freed")
         self.all_restore()
+
+
+class DamagedHeirs(RoomTest):
+    NODES, SPARES = 2, 0
+
+    def damage(self, machine, rank):
+        """Changes the first word of that launcher's copy of the rank's piece."""
+        keeper, = self.processes("landfall-keeper", machine=machine)
+        start = struct.pack("<1000Q", *(2 << 48 | rank + 1 << 32 | at for at in range(1000)))
+        changes = 0
+        for path in Path(f"/proc/{keeper}/fd").iterdir():
+            with contextlib.suppress(OSError):  # As at the end of the file's data.
+                if not re.search("memfd:(?!.*board)", os.readlink(path)):
+                    continue
+                with open(path, "r+b", buffering=0) as file:
+                    end = 0
+                    while True:
+                        begin = file.seek(end, os.SEEK_DATA)
+                        end = file.seek(begin, os.SEEK_HOLE)
+                        data = os.pread(file.fileno(), end - begin, begin)
+                        for found in re.finditer(re.escape(start), data):
+                            changes += os.pwrite(file.fileno(), b"x", begin + found.start())
+        self.assertGreater(changes, 0)
+
+    def test_take_the_leavers_copy_in_place_of_their_own(self):
+        self.start_job(words=WORDS)
+        self.damage(0, rank=1)
+        self.tell_to_end(1)
+        self.await_exits(1)
+        self.boot(1, *self.line)
+        self.all_restore()
+
+
+class DamagedLeavers(RoomTest):
+    NODES, SPARES = 2, 1
+    damage = DamagedHeirs.damage
+
+    def test_do_not_keep_the_other_copy_from_their_heir(self):
+        self.start_job(words=WORDS)
+        for machine in 0, 1:
+            self.damage(machine, rank=1 - machine)
+        self.tell_to_end(0, 1)
+        self.await_exits(0, 1)
+        for machine in 0, 1:
+            self.boot(machine, *self.line)
+        self.await_text("restored 1 whole", self.NODES)
+        for machine in list(self.launchers):  # One may not have met the job, and would wait for it.
+            self.kill(machine)
 
 
 class Survivors(RoomTest):

@@ -40,6 +40,7 @@ class CheckpointService {
   bool is_freeing();
   /// Frees those of the pieces that it holds already.
   void inherit(const std::vector<Bequest>& bequests);
+  void note_damaged(const Bequest& copy) { ledger_.note_damaged(copy); }
 
   /// Frees the memory of a finished Job but its checkpoint, once no other process uses it.
   void advance(Time now);

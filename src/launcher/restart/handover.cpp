@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "base/clock.hpp"
+#include "checkpoint/disk/format.hpp"
 #include "settings/memory.hpp"
 #include "settings/units.hpp"
 
@@ -33,6 +34,21 @@ std::uint64_t count_bytes(const std::vector<Bequest>& bequests) {
 }
 
 }  // namespace
+
+void Handover::PieceCheck::advance(std::uint64_t bytes) {
+  for (; next < pieces.size(); ++next, offset = checksum = 0) {
+    const auto& [piece, file] = pieces[next].held;
+    std::vector<std::byte> slice(std::min(bytes, piece.bytes - offset));
+    // What cannot be read fails the checksum.
+    std::ignore =
+        ::pread(file->get(), slice.data(), slice.size(), static_cast<off_t>(piece.offset + offset));
+    checksum = disk::checksum_of(slice, checksum);
+    bytes -= slice.size();
+    offset += slice.size();
+    if (offset < piece.bytes) return;
+    if (checksum != piece.checksum) damaged.push_back(pieces[next]);
+  }
+}
 
 void Handover::deliver(const LauncherId& sender, const Fields& fields) {
   if (is_message(fields, kTaken, 1)) {
@@ -116,6 +132,13 @@ void Handover::take_list(const LauncherId& sender, std::string_view list) {
     piece.offset = std::exchange(arrival.total, arrival.total + piece.bytes);
     arrival.bequests.push_back({*label, {piece, arrival.file}});
   }
+  arrival.of_arrived.pieces = arrival.bequests;
+  arrival.of_own.pieces = checkpoints_.ledger().bequeath();
+  std::erase_if(arrival.of_own.pieces, [&](const Bequest& own) {
+    return std::ranges::none_of(arrival.bequests, [&](const Bequest& each) {
+      return each.label.origin == own.label.origin && each.held.piece.rank == own.held.piece.rank;
+    });
+  });
   arrival.taken = kNotYet;
   arrivals_.emplace(sender, std::move(arrival));
   admit(sender);
@@ -154,8 +177,11 @@ void Handover::take_bytes(const LauncherId& sender, std::uint64_t offset, std::s
   } else if (arrival.file && offset == arrival.taken) {
     const auto written = ::write(arrival.file->get(), bytes.data(), bytes.size());
     arrival.taken = written == std::ssize(bytes) ? offset + written : kRefused;
+    for (PieceCheck* check : {&arrival.of_arrived, &arrival.of_own}) check->advance(bytes.size());
     if (arrival.taken == arrival.total) {
+      for (const Bequest& each : arrival.of_own.damaged) checkpoints_.note_damaged(each);
       checkpoints_.inherit(arrival.bequests);
+      for (const Bequest& each : arrival.of_arrived.damaged) checkpoints_.note_damaged(each);
       agreement_.note_inheritance(sender, checkpoints_.ledger().holdings());
     }
   }
@@ -169,7 +195,10 @@ void Handover::answer(const LauncherId& sender) {
 
 void Handover::release(Arrival& arrival) {
   arrival.bequests.clear();
+  arrival.of_arrived = {};
   std::vector<Deposit> last(1);
+  for (Bequest& own : arrival.of_own.pieces) last.front().push_back(std::move(own.held));
+  arrival.of_own = {};
   last.front().push_back({{}, std::move(arrival.file)});
   checkpoints_.discard(std::move(last));
 }

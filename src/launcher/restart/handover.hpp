@@ -29,11 +29,22 @@ class Handover {
     /// The heir's recent counts of bytes. Empty until it has accepted the list.
     std::deque<std::pair<Time, std::uint64_t>> answers{};
   };
+  /// Checks pieces a little at a time, since a launcher that is busy for long counts as lost.
+  struct PieceCheck {
+    void advance(std::uint64_t bytes);
+
+    std::vector<Bequest> pieces;
+    std::vector<Bequest> damaged;
+    std::size_t next = 0;
+    std::uint64_t offset = 0, checksum = 0;  ///< Within the next.
+  };
   struct Arrival {
     std::shared_ptr<const Fd> file;  ///< Null once nothing more is wanted.
     std::vector<Bequest> bequests;
     std::uint64_t total = 0;
     std::uint64_t taken = 0;
+    /// The heir keeps only one copy of each piece, so it checks both.
+    PieceCheck of_arrived{}, of_own{};
   };
 
   void send_list(const LauncherId& heir);

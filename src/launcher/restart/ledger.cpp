@@ -60,7 +60,30 @@ std::vector<Bequest> Ledger::bequeath() const {
   return bequests;
 }
 
+void Ledger::for_each_copy_of(const Bequest& bequest, const auto& visit) {
+  for (auto& [key, entry] : entries_) {
+    if (entry.origin != bequest.label.origin) continue;
+    for (auto& [maker, deposit] : entry.by_rank) {
+      for (HeldPiece& held : deposit) {
+        if (held.piece.rank == bequest.held.piece.rank) visit(entry, held);
+      }
+    }
+  }
+}
+
+void Ledger::note_damaged(const Bequest& copy) {
+  for_each_copy_of(copy, [&](Entry& entry, const HeldPiece& held) {
+    if (held.file == copy.held.file && held.piece.offset == copy.held.piece.offset)
+      entry.damaged.insert(held.piece.rank);
+  });
+}
+
 void Ledger::inherit(const std::vector<Bequest>& bequests) {
+  for (const Bequest& bequest : bequests) {
+    for_each_copy_of(bequest, [&](Entry& entry, HeldPiece& held) {
+      if (entry.damaged.erase(held.piece.rank) != 0) held = bequest.held;
+    });
+  }
   std::set<std::pair<CheckpointId, std::int64_t>> had;
   for (const auto& [key, entry] : entries_) {
     for (const auto& [maker, deposit] : entry.by_rank) {

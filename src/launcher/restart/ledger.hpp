@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "bootstrap/launcher_checkpoints.hpp"
@@ -41,8 +42,10 @@ class Ledger {
   std::vector<Deposit> end_attempt();
   /// One copy of each piece.
   std::vector<Bequest> bequeath() const;
-  /// Takes the pieces that it lacks.
+  /// Takes the pieces that it lacks, or whose copy here is damaged.
   void inherit(const std::vector<Bequest>& bequests);
+  /// Does nothing unless it holds that very copy.
+  void note_damaged(const Bequest& copy);
 
   /// The newest checkpoint that all of the current attempt's ranks stored, or else its base.
   const Checkpoint& stored() const { return stored_; }
@@ -58,11 +61,13 @@ class Ledger {
     CheckpointId origin;
     int place = 0;
     std::map<int, Deposit> by_rank;
+    std::set<std::int64_t> damaged{};  ///< By CheckpointPiece::rank.
   };
 
   int ranks_at(int place) const;
   bool is_whole(const Entry& entry) const;
   std::vector<Deposit> remove_if(const auto& is_unwanted);
+  void for_each_copy_of(const Bequest& bequest, const auto& visit);
 
   const JobLayout& layout_;
   int places_;
