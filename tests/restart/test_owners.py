@@ -198,6 +198,11 @@ class Members(DiskTest):
         self.assertEqual(self.listing(), [(1, "whole")])
         self.assert_refuses("is the own folder of job 'sea'")
 
+    def test_nor_is_one_of_its_checkpoints(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        self.dir, = self.dir.glob("sea/checkpoint-*")
+        self.assert_refuses("is one checkpoint")
+
     def test_a_lock_that_any_reader_can_take_keeps_no_job_out(self):
         self.run_saver("--nodes 2 --max-restarts 1", "save=1 unfinished")
         with next(self.dir.glob("*/*/released")).open() as lease:

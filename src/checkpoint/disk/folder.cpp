@@ -22,7 +22,13 @@ Key numbers_in(const std::string& name) {
   return key;
 }
 
+std::string name_checkpoint(const Key& key) {
+  return fmt::format("checkpoint-{:06}-{:06}-{:016x}", key.claim, key.sequence, key.id);
+}
+
 }  // namespace
+
+bool names_checkpoint(const std::string& name) { return name_checkpoint(numbers_in(name)) == name; }
 
 std::string leaving_prefix(std::uint64_t id) {
   return fmt::format("{}{:016x}-", kLeavingPrefix, id);
@@ -57,9 +63,7 @@ std::vector<Folder> Folder::all_in(Storage& storage, const Path& root,
   return found;
 }
 
-Path Folder::path_of(const Key& key) const {
-  return path_ / fmt::format("checkpoint-{:06}-{:06}-{:016x}", key.claim, key.sequence, key.id);
-}
+Path Folder::path_of(const Key& key) const { return path_ / name_checkpoint(key); }
 
 Path Folder::path_of_claim(std::uint64_t number) const {
   return path_ / fmt::format("claim-{:06}", number);
@@ -78,7 +82,7 @@ std::vector<std::uint64_t> Folder::claims() const {
 std::vector<Key> Folder::checkpoints() const {
   std::vector<Key> keys;
   for (const std::string& name : storage_->list(path_)) {
-    if (const Key key = numbers_in(name); path_of(key).filename() == name) keys.push_back(key);
+    if (names_checkpoint(name)) keys.push_back(numbers_in(name));
   }
   std::ranges::sort(keys, std::greater());
   return keys;

@@ -113,6 +113,8 @@ class Folder {
   Path path_;
 };
 
+bool names_checkpoint(const std::string& name);
+
 /// A rank's number follows it.
 std::string leaving_prefix(std::uint64_t id);
 

@@ -196,7 +196,14 @@ bool Tenancy::is_in_use(std::uint64_t number, const Claim& last, const Patience&
 
 /// A job whose name was forgotten or misspelt would otherwise begin again without a word.
 void Tenancy::check_neighbours() const {
-  if (const Folder above = Folder::at(folder_.storage(), folder_.root()); above.is_used()) {
+  Path given = folder_.root();
+  while (given.filename() == ".") given = given.parent_path();
+  if (names_checkpoint(given.filename())) {
+    throw Refusal(
+        fmt::format("{} is one checkpoint. Give the folder that its job was given, such as {}",
+                    given.string(), given.parent_path().parent_path().string()));
+  }
+  if (const Folder above = Folder::at(folder_.storage(), given); above.is_used()) {
     throw Refusal(fmt::format("{} is the own folder of {}. Give the one above it, {}",
                               above.path().string(), name_job(above.job_name()),
                               above.root().string()));
