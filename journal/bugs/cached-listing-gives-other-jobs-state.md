@@ -10,6 +10,6 @@
 
 **Cost.** Two more round trips for each listing there. sshfs also sets the listed folder's time of modification. At first it did so for the user's files beside it too, as a tester (a model) found.
 
-**What is left.** [Another user's folder.](cached-listing-stays-in-colleagues-folder.md)
+**Another user's folder** needed [a second fix](cached-listing-stays-in-colleagues-folder.md).
 
 **Test.** `restart.file_systems.Sshfs` and `restart.disk_faults.Claims`.

@@ -8,4 +8,7 @@
 
 **Cause.** A failure counts only while the stream is `bad()`, since `clear()` must be able to excuse it.
 
+**Why the state cannot decide it.** `cout << text; cout.clear()` and `cout << in.rdbuf()` leave the same stream and buffer behind. The second sets no bit at all once a character has gone in, and `clear()` calls nothing of the buffer.
+The first program has dealt with its error, and the second has not. To refuse both ends sound programs. To set `badbit` from within the buffer mutes all later output, also where no checkpoint follows.
+
 **Test.** The expected failure `known.cout-without-badbit-hides-lost-output`.

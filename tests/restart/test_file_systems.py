@@ -34,19 +34,40 @@ class MountTest(DiskTest):
         return command[-1] / "saved"
 
 
-class Sshfs(MountTest):
+class SshfsTest(MountTest):
     """Each mount keeps the listing of a folder for as long as the test takes."""
+
+    AS_USER = ""
 
     def setUp(self):
         super().setUp()
         if not shutil.which("sshfs") or not SFTP_SERVER.exists():
             self.skipTest("it needs sshfs and sftp-server")
+        for folder in self.folder, self.dir.parent:
+            folder.chmod(0o755)
+        if subprocess.call([*self.AS_USER.split(), "test", "-x", self.dir.parent]) != 0:
+            self.skipTest("another user cannot reach the temporary folder")
         serve = self.folder / "serve"
-        serve.write_text(f"#!/bin/sh\nexec {SFTP_SERVER}\n")
+        serve.write_text(f"#!/bin/sh\nexec {self.AS_USER} {SFTP_SERVER}\n")
         serve.chmod(0o755)
         self.machines = [self.mount("sshfs", "-o", f"ssh_command={serve},dcache_dir_timeout=999",
                                     f"none:{self.dir.parent}", self.folder / name) for name in "ab"]
 
+
+class SshfsOfAColleague(SshfsTest):
+    AS_USER = "setpriv --reuid 65534 --regid 65534 --clear-groups"
+
+    def test_runs_take_turns_in_a_folder_that_another_user_has_made(self):
+        self.addCleanup(os.umask, os.umask(0))
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        for step in range(2, 6):
+            self.dir = self.machines[step % 2]
+            text = self.run_saver("--nodes 2", f"restore save={step} unfinished")
+            self.assertIn(f"restored {step - 1} whole", text)
+        self.assertEqual(self.listing(), [(5, "whole"), (4, "whole")])
+
+
+class Sshfs(SshfsTest):
     def test_runs_take_turns_on_two_machines(self):
         for step in range(1, 5):
             self.dir = self.machines[step % 2]

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <future>
+#include <random>
 #include <thread>
 
 namespace landfall::disk {
@@ -42,6 +43,26 @@ auto whole_file(short type) {
 int result_of(const std::error_code& error) {
   errno = error.value();
   return error && errno != ENOENT ? -1 : 0;
+}
+
+std::vector<std::string> names_in(const Path& folder, std::error_code& error) {
+  std::vector<std::string> names;
+  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  return names;
+}
+
+/// Folders that only lie beside those of jobs are listed too, and must get no file.
+bool is_of_a_job(const Path& folder) {
+  const auto has_claim = [](const Path& each) {
+    std::error_code ignored;
+    return std::ranges::any_of(names_in(each, ignored), [](const std::string& name) {
+      return name.starts_with("claim-") || name.starts_with("new-claim-");
+    });
+  };
+  return has_claim(folder) || has_claim(folder.parent_path());
 }
 
 }  // namespace
@@ -174,19 +195,21 @@ void PosixStorage::drop_cached_listing(const Path& folder) {
   }
   // Any change will do, and this one needs no room.
   constexpr std::array<timespec, 2> kAccessedNow{{{0, UTIME_NOW}, {0, UTIME_OMIT}}};
-  if (is_fuse_) ::utimensat(AT_FDCWD, folder.c_str(), kAccessedNow.data(), 0);
+  if (!is_fuse_ || ::utimensat(AT_FDCWD, folder.c_str(), kAccessedNow.data(), 0) == 0 ||
+      (errno != EACCES && errno != EPERM) || !is_of_a_job(folder))
+    return;
+  // Only its owner may make that one. The name is a probe's, so writers remove one that is left.
+  std::random_device random;
+  const Path probe = folder / fmt::format("tmp-{:08x}{:08x}-by-0", random(), random());
+  if (::mknod(probe.c_str(), S_IFREG | 0666, 0) == 0) ::unlink(probe.c_str());
 }
 
 std::vector<std::string> PosixStorage::list(const Path& folder) {
   std::vector<std::string> names;
   run_read("list", folder, [&] {
-    names.clear();
     drop_cached_listing(folder);
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
-         entry.increment(error)) {
-      names.push_back(entry->path().filename());
-    }
+    names = names_in(folder, error);
     return result_of(error);
   });
   std::ranges::sort(names);
