@@ -107,3 +107,4 @@ trains failed with `EMSGSIZE` and were copied. `MSG_ZEROCOPY` copies on these li
 - **One record for a train of several blocks.** Writing and reading records is 1.5% there.
 - **Fewer resends behind short queues.** With queues of 128 KiB, 11 to 13% are resent at 16×2 and 2 Gbit/s,
   and 26 to 31% at 16×8, 1 Gbit/s and MTU 1,500, both before these changes and after. The aim is 5%.
+  `sim.short_queue_resends.too_many` expects the same of the simulator, which resends 35 to 43%.

@@ -12,6 +12,6 @@ It also caused the split of `hidden_verdict` 55 (P6): the slow node gave up at 6
 **Cost.** Behind such a port, the slow node's error waits for the queue, as P4 allows. Of 500 schedules of `hidden_verdict`, 177 name the wrong node, against 168, and none of 4,500 splits.
 Seven other suites of slow ports gave the same counts as before.
 
-**What stays.** Below one datagram a second, [the queue is hidden](hidden-queue.md).
+**What stays.** Below one datagram a second, [the queue is hidden](hidden-queue.md), and the job still ends: `sim.sparse_queue.job_ends` expects that.
 
 **Test.** `sim.growing_queue.1` and `sim.hidden_verdict.slow_node_awaits_the_verdict`.

@@ -13,4 +13,4 @@ A link between nodes that send each other no heartbeats gains nothing, and keeps
 
 **Cost.** Five times as many probes on such a link.
 
-**Test.** `sim.lossy_respites.1`.
+**Test.** `sim.lossy_respites.1`. `sim.unwatched_respites.job_ends` expects what is left: 6 of 60 jobs end at 20% loss.

@@ -24,3 +24,4 @@ first needed 10.6 s after it died. It now excuses two ranks that have traded onl
 **Cost.** A heartbeat passes on ages of up to 82 s, not 164. While a node is asked, every engine sends half as many datagrams again.
 
 **Test.** `sim.spent_vote.1` and `sim.spent_vote_beside_wait.1`. Both also demand the error if the link loses the vote itself.
+`sim.distant_spent_vote.job_ends` expects what is left on a path of 0.8 s.

@@ -6,6 +6,9 @@
 
 namespace landfall::sim {
 
+/// For a scenario without the bug's trigger. Its violations pass for no known bug.
+void play_control(const Scenario& scenario, const Player& play);
+
 /// As run_late_echo, but the echo comes as the wait for it ends, and engines wait for cores.
 void run_latest_echo(std::uint64_t seed, Dice& dice, const Player& play);
 /// A node falls silent beside 200 open sums, on a path of 140 ms that loses 40%.
@@ -16,5 +19,13 @@ void run_pause_hides_queue(std::uint64_t seed, Dice& dice, const Player& play);
 void run_crawling_step(std::uint64_t seed, Dice& dice, const Player& play);
 /// As run_calm, with large bursts for a stock socket buffer.
 void run_calm_bursts(std::uint64_t seed, Dice& dice, const Player& play);
+/// As run_growing_queue, but with less than a datagram a second.
+void run_sparse_queue(std::uint64_t seed, Dice& dice, const Player& play);
+/// As run_lossy_respites, between nodes that send each other no heartbeats.
+void run_unwatched_respites(std::uint64_t seed, Dice& dice, const Player& play);
+/// A link dies on a long path that loses a quarter of its datagrams.
+void run_long_lossy_dead_link(std::uint64_t seed, Dice& dice, const Player& play);
+/// Sixteen nodes exchange blocks through fast ports with short queues.
+void run_short_queue_resends(std::uint64_t seed, Dice& dice, const Player& play);
 
 }  // namespace landfall::sim

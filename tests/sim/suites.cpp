@@ -772,6 +772,18 @@ void run_spent_vote_beside_wait(std::uint64_t seed, Dice& dice, const Player& pl
   });
 }
 
+/// The word that the vote has arrived takes over 2 s to ask for, by way of a third node.
+void run_distant_spent_vote(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_spent_vote(dice);
+  scenario.weather.delay = 800ms;
+  scenario.join_limit = 60s;
+  scenario.faults[1].after = 2s + 2 * scenario.weather.delay;
+  scenario.faults[1].length = 8s;
+  play_control(scenario, play);
+  scenario.waits_again = true;
+  play(scenario);
+}
+
 /// A link is dead while all destroy a plan. It is needed only if a member starts that plan instead.
 void run_dropped_plan(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(3, 12);
@@ -1158,6 +1170,11 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"deaf_at_leaving", 2000, run_deaf_at_leaving},
     {"growing_queue", 500, run_growing_queue},
     {"unseen_verdict", 0, run_unseen_verdict},
+    {"distant_spent_vote", 0, run_distant_spent_vote},
+    {"sparse_queue", 0, run_sparse_queue},
+    {"unwatched_respites", 0, run_unwatched_respites},
+    {"long_lossy_dead_link", 0, run_long_lossy_dead_link},
+    {"short_queue_resends", 0, run_short_queue_resends},
     {"latest_echo", 0, run_latest_echo},
     {"lossiest_verdict", 0, run_lossiest_verdict},
     {"pause_hides_queue", 0, run_pause_hides_queue},
