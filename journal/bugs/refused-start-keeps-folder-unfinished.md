@@ -8,4 +8,6 @@
 
 **Fix.** It checks first.
 
+**Cost.** None.
+
 **Test.** `restart.owners.Inputs`.

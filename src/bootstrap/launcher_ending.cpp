@@ -8,6 +8,7 @@
 #include "base/waiting.hpp"
 #include "bootstrap/answer_board.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "bootstrap/output_receipt.hpp"
 #include "bootstrap/packet.hpp"
 #include "landfall/pe.hpp"
 #include "settings/settings.hpp"
@@ -84,7 +85,7 @@ bool has_last_program_finished() {
                 "cannot tell whether the program has finished, since it has neither joined a job "
                 "nor finalized MPI. Ask once after each program that does");
   }
-  return answers[0] == "1";
+  return answers[0] == "1" && OutputReceipt().await();
 }
 
 }  // namespace landfall

@@ -4,7 +4,10 @@
 
 #include <array>
 #include <cstdlib>
+#include <functional>
 
+#include "base/clock.hpp"
+#include "base/waiting.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
 #include "settings/settings.hpp"
@@ -30,6 +33,14 @@ class OutputReceipt {
     if (count < 0 && errno == EAGAIN) return state_;
     answer_ = {};
     return state_ = count > 0 ? State::written : State::lost;
+  }
+
+  /// Returns whether it is written. `check` is called during the wait, and may throw.
+  bool await(const std::function<void()>& check = [] {}) {
+    constexpr Duration kCheckPeriod = std::chrono::milliseconds(10);
+    for (; advance() != State::written && state_ != State::lost; check())
+      wait_any_readable({fd()}, clock_now() + kCheckPeriod);
+    return state_ == State::written;
   }
 
   /// Readable when advance() is due, or negative.

@@ -10,6 +10,7 @@
 
 #include "base/exit_handler.hpp"
 #include "bootstrap/launcher_ending.hpp"
+#include "bootstrap/output_receipt.hpp"
 
 namespace landfall {
 namespace {
@@ -41,7 +42,7 @@ void handle_exit(int status, void* /*argument*/) noexcept try {
     tell_launcher(kExitsWellRequest);
   }
   std::erase_if(watch.marks, [](const auto& each) { return each.second.awaits_launcher; });
-  watch.kept.merge(watch.marks);
+  if (!watch.marks.empty() && OutputReceipt().await()) watch.kept.merge(watch.marks);
   disk::confirm(std::exchange(watch.kept, {}), watch.patience);
 } catch (const std::bad_alloc&) {
   // The launcher goes by the rank's exit status.

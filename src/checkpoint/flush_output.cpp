@@ -13,7 +13,6 @@
 #include <iostream>
 
 #include "base/scope_exit.hpp"
-#include "base/waiting.hpp"
 #include "bootstrap/output_receipt.hpp"
 #include "checkpoint/flush_fortran.hpp"
 #include "checkpoint/watched_cout.hpp"
@@ -22,8 +21,6 @@ namespace landfall {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Duration kCheckPeriod = std::chrono::milliseconds(10);
 
 /// Keeps the first flush that failed.
 class Losses {
@@ -180,13 +177,8 @@ void prepare_output() {
 
 std::optional<std::string> flush_output(const std::function<void()>& check) {
   if (auto loss = flush_buffers()) return loss;
-  for (OutputReceipt receipt;; check()) {
-    const OutputReceipt::State state = receipt.advance();
-    if (state == OutputReceipt::State::written) return std::nullopt;
-    if (state == OutputReceipt::State::lost)
-      return "cannot flush its output through to `landfall run`";
-    wait_any_readable({receipt.fd()}, clock_now() + kCheckPeriod);
-  }
+  if (OutputReceipt().await(check)) return std::nullopt;
+  return "cannot flush its output through to `landfall run`";
 }
 
 }  // namespace landfall

@@ -5,7 +5,7 @@ import signal
 import sys
 import time
 
-from harness import GATHER, main, status_of, wait_for
+from harness import GATHER, LANDFALL, main, status_of, wait_for
 from test_hosts import SAVER, HostsTest
 
 
@@ -43,6 +43,16 @@ class Receipts(HostsTest):
         job.process.kill()
         self.await_end_of_all()
         self.assertIn("restored 1 whole", self.succeeds(self.on_hosts(options, *model)))
+
+    def test_nor_is_a_run_finished_whose_results_it_has_lost(self):
+        job = self.on_hosts("--hosts a --checkpoint-dir disk", "sh", "-c",
+                            f"{SAVER} block_sigterm save=1 leave say=ready await_sigterm say=lost; "
+                            f"{LANDFALL} finished; echo $? > answer")
+        job.await_text("ready")
+        job.process.kill()
+        self.await_end_of_all()
+        self.assertEqual([int((self.folder / "answer").read_text()),
+                          self.start(LANDFALL, "finished", "disk").finish()], [1, 1])
 
     def test_no_job_succeeds_whose_last_output_is_lost_with_a_connection(self):
         self.set_carrier('[ $1 = b ] && { shift; "$@" | LANDFALL_MACHINE=wire setsid cat; exit; }')
