@@ -202,7 +202,10 @@ void Drain::look() {
 
 bool Drain::flush(std::uint64_t sequence) {
   const auto is_written = [&] { return status_.sealed >= sequence || awaited_.contains(sequence); };
-  if (attach() && !is_written()) write(host_.orders(), sequence, node_);
+  if (attach() && !is_written()) {
+    retention_.tidy(status_.sealed);  // Requests in turn may leave no time for advance().
+    write(host_.orders(), sequence, node_);
+  }
   return is_written();
 }
 

@@ -58,5 +58,16 @@ TEST_F(OneWriter, ReportsNoCheckpointThatAnotherNodeIsRemoving) {
   EXPECT_FALSE(drain_.is_on_disk(1));
 }
 
+TEST_F(OneWriter, RemovesOldCheckpointsThoughRequestsLeaveItNoPause) {
+  disk::Snapshot snapshot = *read_.held.at(1);
+  for (std::uint64_t step = 1; step <= 6; ++step) {
+    snapshot.sequence = snapshot.step = step;
+    read_ = sent_ = {step, step, false, {{step, std::make_shared<disk::Snapshot>(snapshot)}}};
+    ASSERT_TRUE(drain_.flush(step));
+    ASSERT_TRUE(drain_.is_on_disk(step));
+    EXPECT_LE(tenancy_.folder().checkpoints().size(), 3U);
+  }
+}
+
 }  // namespace
 }  // namespace landfall::disk_sim
