@@ -10,4 +10,4 @@
 
 **Cost.** With a folder, a rank's exit takes a round trip to the command, and waits while that is suspended.
 
-**Test.** `restart.deputies.Receipts`.
+**Test.** `restart.deputies.Receipts`, and `known.lost-last-output-counts-as-finished` for what is left.

@@ -10,4 +10,4 @@
 
 **Cost.** One more flush for each later job of a program.
 
-**Test.** `restart.exits.JobsInTurn`.
+**Test.** `restart.exits.JobsInTurn`, and `known.next-member-confirms-unflushed-results` for what is left.
