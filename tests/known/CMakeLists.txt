@@ -12,3 +12,5 @@ foreach(script IN LISTS bugs)
   set_tests_properties(known.${name} PROPERTIES FIXTURES_REQUIRED known_prefix COST 400
                        LABELS "known;no-sanitizer" PROCESSORS 3 SKIP_RETURN_CODE 77 TIMEOUT 400)
 endforeach()
+# Other tests find their processes through /proc, where they would wait for this one's mmap.
+set_tests_properties(known.long-mmap-holds-back-error PROPERTIES RUN_SERIAL ON)
