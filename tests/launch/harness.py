@@ -68,6 +68,15 @@ def status_of(pid, field):
     return next(line.split()[1] for line in lines if line.startswith(field + ":"))
 
 
+def is_stopped(pid):
+    """A shell whose child was stopped before exec waits in vfork, and never shows as stopped."""
+    if status_of(pid, "State") == "D":
+        return any(status_of(each, "PPid") == str(pid) and status_of(each, "State") == "T"
+                   and status_of(each, "Name") == status_of(pid, "Name")
+                   for each in os.listdir("/proc") if each.isdigit())
+    return status_of(pid, "State") == "T"
+
+
 class Started:
     """A command whose standard output and error go to one file."""
 

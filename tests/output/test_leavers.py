@@ -7,7 +7,7 @@ import sys
 import time
 from unittest import mock
 
-from harness import BIN, status_of, wait_for
+from harness import BIN, is_stopped, status_of, wait_for
 from machines import main_in_a_sandbox
 from test_attempts import SAVER, SERIES, ReplacementTest
 
@@ -53,7 +53,7 @@ class CutLeavers(LeaverTest):
         self.start_script(f"{SAVER} barrier || exit; echo between; {AWAIT_GO}; echo result")
         self.await_text(PAUSING)
         script = min(self.signal_all(0, signal.SIGCONT, "sh"))  # As a batch system's resume does.
-        wait_for(lambda: status_of(script, "State") == "T", "the next pause")
+        wait_for(lambda: is_stopped(script), "the next pause")
         self.heal(0)
         self.finish_with(0, 1, 2)
         self.assertEqual((self.text.count("result"), self.text.count("between")), (2, 2), self.text)
