@@ -8,4 +8,6 @@
 
 **Fix.** [No listing comes from that cache.](cached-listing-gives-other-jobs-state.md)
 
+**Cost.** That of the fix for all listings.
+
 **Test.** `restart.file_systems.Sshfs`, with a pause between two writes. Without the fix, the woken job writes to the folder.

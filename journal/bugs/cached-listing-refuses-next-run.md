@@ -8,4 +8,6 @@
 
 **Fix.** [No listing comes from that cache.](cached-listing-gives-other-jobs-state.md) The loser of a real race is told that the folder is in use.
 
+**Cost.** That of the fix for all listings.
+
 **Test.** `restart.file_systems.Sshfs`, but not for that race.

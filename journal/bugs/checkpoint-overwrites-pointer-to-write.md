@@ -6,4 +6,6 @@
 
 **Fix.** It changes only the loader's own words.
 
+**Cost.** None.
+
 **Test.** None in the project. The tester's script passes.

@@ -12,4 +12,6 @@
 
 **What is left.** [A loss before the watch begins.](output-lost-before-join-is-not-seen.md)
 
+**Cost.** A program that goes on after such an error must clear the stream.
+
 **Test.** `restart.dropped.Cxx`.

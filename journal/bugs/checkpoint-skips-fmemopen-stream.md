@@ -6,4 +6,6 @@
 
 **Fix.** They are flushed, and a failure is ignored.
 
+**Cost.** None.
+
 **Test.** `restart.dropped.Cxx`.

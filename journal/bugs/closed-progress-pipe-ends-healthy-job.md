@@ -9,4 +9,6 @@
 **Fix.** Standard error is exempt again: programs do not check it, and expect to outlive it. Other pipes still count. The reader that has gone may be `gzip`, with results that only a restart writes again, and nothing tells that from a viewer.
 The error names `clearerr`, with which a program says so.
 
+**Cost.** What standard error has lost is not reported.
+
 **Tests.** `restart.dropped.Cxx` and `restart.checkpoints.Output`.

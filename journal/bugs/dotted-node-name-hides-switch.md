@@ -8,4 +8,6 @@
 
 **Fix.** `SLURM_TOPOLOGY_ADDR_PATTERN` says how many there are.
 
+**Cost.** None.
+
 **Test.** `restart.domains.DottedNames`.

@@ -8,4 +8,6 @@
 
 **Fix.** Its failure is ignored. The first fix did not flush it at all, and so left its text out of a saved array. It is known by the function that writes it, since a stream from `fopencookie` has no descriptor either, and may lead to a file.
 
+**Cost.** Text that does not fit such a stream is not reported.
+
 **Test.** `restart.dropped.Cxx`.

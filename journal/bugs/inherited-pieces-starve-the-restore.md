@@ -14,6 +14,6 @@ It would have to hand them back before the next attempt, which was not tried. `r
 `restart.room.SoleHeirs` then failed in 12 of 29 runs. A piece that stayed in an inherited file came back from the restore under another descriptor, so the rest of that file was never freed.
 The launcher now knows inherited files by their inode, as it does the others.
 
-**Cost.** If that one copy is damaged [after the handover](heir-keeps-damaged-copy.md), no other stands in. A restore takes one round for each piece that one rank has to pass on.
+**Cost.** If that one copy is damaged [after the handover](heir-drops-sound-copy-for-its-damaged-one.md), no other stands in. A restore takes one round for each piece that one rank has to pass on.
 
 **Test.** `restart.room.SoleHeirs`.

@@ -6,4 +6,6 @@
 
 **Fix.** The stream keeps its own buffer.
 
+**Cost.** None.
+
 **Test.** `restart.dropped.Cxx`.

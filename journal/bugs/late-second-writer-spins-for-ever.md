@@ -8,4 +8,6 @@
 
 **Fix.** A writer exits if it finds the socket so.
 
+**Cost.** None.
+
 **Test.** `restart.disk_faults.Backups`.

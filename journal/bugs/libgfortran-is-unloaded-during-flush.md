@@ -8,4 +8,6 @@
 
 **Fix.** For the time of such a flush, the library's first destructor is replaced by one that waits. That comes too late only if libgfortran's own destructor has already stalled for that second.
 
+**Cost.** That `dlclose` waits for the flush.
+
 **Test.** `restart.dropped.Unloading`.

@@ -6,4 +6,6 @@
 
 **Fix.** Only folders are refreshed. Those still get a new date.
 
+**Cost.** None.
+
 **Test.** None in the project. The tester's script passes.

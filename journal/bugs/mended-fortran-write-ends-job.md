@@ -11,4 +11,6 @@
 **A wrong guess.** That alone passed 17 wrong files in 200 random outages: libgfortran repeats a failed write with one stray byte at its end, unless new output has covered that. Such a repeat does not count.
 In 609 such outages no wrong file then passed, all 172 were refused, and so were 12 of the 437 whole ones.
 
+**Cost.** A checksum of each write that fails.
+
 **Test.** `restart.dropped.Fortran`.

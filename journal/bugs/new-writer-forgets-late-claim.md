@@ -6,4 +6,6 @@
 
 **Fix.** Later writers get that order too.
 
+**Cost.** None.
+
 **Test.** `restart.disk_faults.Claims`.

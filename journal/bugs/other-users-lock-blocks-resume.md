@@ -8,4 +8,6 @@
 
 **Fix.** A job also takes a write lock, and only both count. That first made a suspended job of 0.5.0 look killed, so under its claims the `flock` alone still counts.
 
+**Cost.** One more lock for each claim.
+
 **Test.** `restart.owners.Members`.

@@ -8,4 +8,6 @@
 
 **Fix.** It removes such names with their checkpoint, and those of NFS too.
 
+**Cost.** None.
+
 **Test.** `restart.disk_room.Errors`, which puts them there itself.

@@ -6,4 +6,6 @@
 
 **Fix.** A renamed file still counts.
 
+**Cost.** None.
+
 **Test.** `restart.dropped.Fortran`.

@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that fix's. It needs an inotify instance, and a removal on the same machine.
 
-**Test.** `restart.dropped.Fortran`, on a file system that reuses inodes, as ext4 does.
+**Test.** The tester's script passes. `restart.dropped.Fortran` has these steps, but did not fail without the fix.

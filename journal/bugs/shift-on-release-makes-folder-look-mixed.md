@@ -8,4 +8,6 @@
 
 **Fix.** Checksums are compared only if both have one.
 
+**Cost.** Input is not compared across such a shift.
+
 **Test.** `restart.owners.Inputs`.
