@@ -1,6 +1,7 @@
 # After `shmem_global_exit`, `MPI_Finalize` at exit waited for a PE that computed
 
 **Open** under `mpiexec` without the preload, as in 0.5.0. Nothing there tells a PE that is gone from [one that still saves](finalize-limit-kills-pe-that-still-saves.md).
+Open MPI 5 also aborts by itself, with status 14, if it had a TCP connection to that PE. No test shows that.
 
 **Found by** an independent tester (a model).
 

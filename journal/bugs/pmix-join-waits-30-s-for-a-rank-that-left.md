@@ -10,4 +10,4 @@
 
 **Cost.** A rank that waits reads `/proc` twice a second.
 
-**Test.** `test_a_rank_that_has_exited_is_not_awaited` in `launch.other_launchers.OpenMpi`.
+**Test.** `test_a_rank_that_has_exited_is_not_awaited` in `launch.other_launchers.OpenMpi`. Other launchers still wait, as the expected failure `known.pmix-join-waits-for-exited-rank` shows.
