@@ -231,6 +231,14 @@ class LostHosts(ReturnsTest):
         for launcher in self.launchers.values():
             self.assertIn("restored 1 whole", self.succeeds(launcher))
 
+    def test_are_none_on_another_loopback_address(self):
+        line = f"run --nodes 2 --max-restarts 1 --rendezvous 127.0.0.2:{self.PORT} --node-rank"
+        jobs = [self.start(LANDFALL, *line.split(), node, "--", "sh", "-c",
+                           "[ $LANDFALL_RESTARTS = 1 ]", env={"LANDFALL_TOKEN": "open sesame"})
+                for node in (0, 1)]
+        for job in jobs:
+            self.succeeds(job)
+
     def test_nor_if_the_launcher_that_it_knew_has_a_successor(self):
         self.NODES, self.SPARES = 2, 1
         line = ("--max-restarts 2", SAVER, "restore",

@@ -25,7 +25,7 @@ bool AttemptAgreement::may_have_successor() const {
   int cancelled = 0;
   for (int launcher = 0; leaves_with_all_ && launcher < launchers(); ++launcher) {
     const Status& status = roster_.best(launcher).status;
-    if (status.run == self_.run && is_final(status.phase) && status.trace.has_ended()) ++cancelled;
+    if (status.run == self_.run && is_final(status.phase) && status.knows_of_the_end()) ++cancelled;
   }
   if (cancelled == launchers()) return false;
   if (self_.phase != LauncherPhase::failed || !self_.interrupted) return !has_outcome(self_.phase);

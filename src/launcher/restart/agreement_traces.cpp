@@ -136,7 +136,7 @@ bool AttemptAgreement::leaves_trace() const {
   if (self_.run == 0) return !has_refused_lost_run();
   if (!trace.has_ended()) return true;
   const auto may_have_missed_it = [](const auto& each) {
-    return !each.second.is_present && !each.second.status.trace.has_ended();
+    return !each.second.is_present && !each.second.status.knows_of_the_end();
   };
   return !trace.names.empty() &&
          (!saw_first_attempt_ || std::ranges::any_of(roster_.all(), may_have_missed_it));

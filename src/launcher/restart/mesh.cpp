@@ -35,7 +35,9 @@ constexpr Duration kLingering = 3s;
 constexpr Duration kLongestSearch = 1min;
 
 SocketAddress address_of(const TcpEndpoint& rendezvous, const IpAddress& host, int launcher) {
-  return {host, htons(ntohs(rendezvous.address.port()) + launcher)};
+  // All listen on a local rendezvous such as 127.0.0.2, but their calls come from 127.0.0.1.
+  return {rendezvous.is_local() && host.is_loopback() ? rendezvous.address.ip() : host,
+          htons(ntohs(rendezvous.address.port()) + launcher)};
 }
 
 TcpEndpoint listening_endpoint(const TcpEndpoint& rendezvous, int launcher) {
@@ -253,7 +255,9 @@ void Mesh::take_answer(const LauncherId& id, Dialer& dialer, bool knows_few, Tim
   // Without the kernel's probes, a launcher that wakes would find every peer unanswered. The limit
   // also ends a connection that a stopped peer has let fill up, and that TCP probes ever less.
   connection.watch_while_idle(party_.silence);
-  addresses_[id].host = connection.peer_address();
+  // Echoes are answered where local calls come from.
+  const bool is_local = meeting_.endpoint.is_local() && connection.peer_address().is_loopback();
+  addresses_[id].host = is_local ? connection.own_address() : connection.peer_address();
   addresses_[id].is_recalled = false;
   connection.send({mesh_messages::kWant, line.is_wanted_here ? "1" : "0"});
   if (wants_all_ || knows_few) {

@@ -348,6 +348,8 @@ struct Status {
   bool may_hand_on() const {
     return phase == LauncherPhase::idle || (phase == LauncherPhase::done && !history.has_succeeded);
   }
+  /// A spare that is cancelled with all stays to hear of the end from the members.
+  bool knows_of_the_end() const { return trace.has_ended() || (is_final(phase) && will.all_leave); }
   bool has_given_up() const { return phase == LauncherPhase::left && !cause.empty(); }
 
   /// Of the last attempt that it was in, or has inherited.

@@ -105,10 +105,12 @@ TEST(Records, GoOnlyIfAllLaunchersAreCancelled) {
     Job job = job_with_a_checkpoint(2, 1);
     job.paused = cancelled;
     for (int rank = 0; rank < cancelled; ++rank) job.launchers[rank].note_shutdown();
+    job.run_for(1s);  // The spare has no ranks to wait for.
     for (const int rank : {0, 1}) fail_pair(job, rank);
     job.run_for(30s);
     ASSERT_TRUE(job.launchers[0].is_over());
     EXPECT_EQ(job.launchers[0].may_have_successor(), cancelled == 2);
+    EXPECT_EQ(job.launchers[0].leaves_trace(), cancelled == 2);
   }
 }
 
