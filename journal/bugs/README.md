@@ -11,8 +11,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 |---|---|
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
-| [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocks a PE's last flush |
-| [cached-listing-stays-in-colleagues-folder](cached-listing-stays-in-colleagues-folder.md) | On sshfs, listings of a colleague's folder still come from the cache |
+| [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocked a PE's last flush |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
 | [coordinators-hold-both-copies](coordinators-hold-both-copies.md) | Two coordinators could hold both copies of a piece |
 | [cout-without-badbit-hides-lost-output](cout-without-badbit-hides-lost-output.md) | A parted `std::cout` can lose output without becoming bad |
@@ -20,8 +19,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [cut-off-leaver-writes-beside-successor](cut-off-leaver-writes-beside-successor.md) | A cut-off program that has left its job can write beside its successor |
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can be late |
+| [dead-local-disk-loses-machine](dead-local-disk-loses-machine.md) | A machine whose `/var/tmp` had failed was lost at the next restart |
 | [dropped-plan-in-two-rounds-ends-job](dropped-plan-in-two-rounds-ends-job.md) | A dead link ends the job after a dropped plan whose vote has two rounds |
-| [failure-before-join-counts-as-finished](failure-before-join-counts-as-finished.md) | Behind a pipe, a member that fails before it joins counts as finished |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
 | [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
@@ -32,30 +31,28 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [fortran-parameterized-array-through-bind-c](fortran-parameterized-array-through-bind-c.md) | A parameterized type's array gives other elements through a `bind(c)` procedure |
 | [fortran-parameterized-component-refused-by-leftover](fortran-parameterized-component-refused-by-leftover.md) | A parameterized type's array may be refused, by what its memory held before |
 | [fortran-section-of-strings-moves-other-elements](fortran-section-of-strings-moves-other-elements.md) | A section of strings of deferred length moves other elements |
-| [global-exit-0-fails-beside-carried-call](global-exit-0-fails-beside-carried-call.md) | `shmem_global_exit(0)` gives status 1 if other PEs wait in a carried MPI call |
-| [global-exit-0-hangs-in-mpi-finalize](global-exit-0-hangs-in-mpi-finalize.md) | After `shmem_global_exit`, `MPI_Finalize` at exit waits for a PE that computed |
+| [global-exit-0-hangs-in-mpi-finalize](global-exit-0-hangs-in-mpi-finalize.md) | After `shmem_global_exit`, `MPI_Finalize` at exit waited for a PE that computed |
 | [group-signal-arrives-twice](group-signal-arrives-twice.md) | A signal for the whole process group reaches each rank twice |
 | [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [half-greeting-on-fabric-port-ends-job](half-greeting-on-fabric-port-ends-job.md) | Half a greeting on a fabric's port ends the job |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
 | [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see was saved and sent as an address |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
-| [idle-thread-loses-survivors-destructors](idle-thread-loses-survivors-destructors.md) | Under `mpirun`, a failing PE with an idle thread costs the others their destructors |
+| [idle-thread-loses-survivors-destructors](idle-thread-loses-survivors-destructors.md) | Under `mpirun`, a failing PE with an idle thread cost the others their destructors |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
 | [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
-| [jobs-of-sub-communicators-collide-on-fixed-ports](jobs-of-sub-communicators-collide-on-fixed-ports.md) | Jobs of sub-communicators collide on fixed ports |
+| [jobs-of-sub-communicators-collide-on-fixed-ports](jobs-of-sub-communicators-collide-on-fixed-ports.md) | Jobs of sub-communicators collided on fixed ports |
 | [join-fails-after-mpi-finalize](join-fails-after-mpi-finalize.md) | Under mpirun or srun, joining after MPI_Finalize failed now and then |
 | [judges-fault-lawful-schedules](judges-fault-lawful-schedules.md) | The simulator's judges fault some schedules that keep the promises |
-| [kill-behind-tee-counts-as-finished](kill-behind-tee-counts-as-finished.md) | A run counts as finished if its script hides a kill |
-| [kill-without-inodes-counts-as-finished](kill-without-inodes-counts-as-finished.md) | On a disk without inodes, a rank that is killed after leaving leaves its run "finished" |
-| [killed-output-server-counts-as-finished](killed-output-server-counts-as-finished.md) | A run stays "finished" if its output server is killed as it writes the results |
 | [last-checkpoint-shields-machine-short-of-memory](last-checkpoint-shields-machine-short-of-memory.md) | A checkpoint between `out_of_memory` and giving up sends the spare to a healthy machine |
 | [late-errors-behind-slow-port](late-errors-behind-slow-port.md) | Behind a slow port or on a long path, an error may come later than the delay explains |
+| [late-errors-miss-their-bounds](late-errors-miss-their-bounds.md) | Some errors that are known to be late are later than their stated bounds |
 | [long-mmap-holds-back-error](long-mmap-holds-back-error.md) | A long `mmap` holds back the error of a PE whose static variables a lane is writing |
 | [lossy-link-between-two-cuts-ends-job](lossy-link-between-two-cuts-ends-job.md) | Two short cuts of a lossy link counted as one |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | On a lossy path the error is late if dozens of small reductions are open |
+| [lost-last-output-counts-as-finished](lost-last-output-counts-as-finished.md) | Under `--hosts`, a run whose last output was lost counted as finished |
 | [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needed ended the job, after a mismatch on a dropped plan |
 | [member-with-output-server-takes-skipped-ones-state](member-with-output-server-takes-skipped-ones-state.md) | Beside an output server, a member got a skipped one's state |
 | [missing-page-holds-step](missing-page-holds-step.md) | A page that never comes holds its step without an error |
@@ -66,41 +63,42 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
 | [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
 | [new-launchers-begin-afresh](new-launchers-begin-afresh.md) | Launchers that were all started again began afresh in silence |
+| [next-member-confirms-unflushed-results](next-member-confirms-unflushed-results.md) | A job counted as finished while its results were still in a buffer |
+| [notes-pile-up](notes-pile-up.md) | Runs that had ended left notes in `/var/tmp` |
 | [only-launchers-watch-plain-mpi](only-launchers-watch-plain-mpi.md) | Only the launchers watch an MPI program without the preload |
 | [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
 | [output-lost-before-join-is-not-seen](output-lost-before-join-is-not-seen.md) | A checkpoint does not see output that a runtime dropped before the join |
 | [own-handler-hangs-in-mpi-call](own-handler-hangs-in-mpi-call.md) | Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut |
 | [pair-does-not-outlive-reboot](pair-does-not-outlive-reboot.md) | A job of two nodes did not outlive the reboot of one |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
+| [pending-send-is-slow-beside-busy-processes](pending-send-is-slow-beside-busy-processes.md) | Beside busy processes, a carried call with a pending send is slow |
+| [plain-data-is-refused](plain-data-is-refused.md) | Some types without a pointer need `kIsPlainData` |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
-| [profiler-hides-stopped-mpi-rank](profiler-hides-stopped-mpi-rank.md) | A preloaded profiler hides a stopped MPI rank in a script |
-| [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that races with its target's `mprotect` can kill that PE |
-| [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` has removed ends the job |
-| [renewed-frame-is-reused-too-early](renewed-frame-is-reused-too-early.md) | After a renewal, a frame's memory may be reused before the card has read it |
+| [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that raced with its target's `mprotect` could kill that PE |
+| [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` had removed ended the job |
 | [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
-| [restarted-container-drops-trace](restarted-container-drops-trace.md) | A restarted container loses its trace |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
-| [reused-inode-hides-lost-fortran-output](reused-inode-hides-lost-fortran-output.md) | A reused inode hides lost Fortran output |
+| [resumed-launcher-holds-back-errors](resumed-launcher-holds-back-errors.md) | After a suspension, one silent launcher held back all errors for 6 s |
 | [rounds-end-job-under-address-limit](rounds-end-job-under-address-limit.md) | Under `ulimit -v`, a preloaded call in rounds can end the job instead of failing alone |
 | [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lost their output |
 | [shmem-thread-loses-buffered-output](shmem-thread-loses-buffered-output.md) | A PE with another thread lost its Fortran and `ofstream` output |
-| [short-cuts-end-fabric-job](short-cuts-end-fabric-job.md) | Short cuts, or one broken connection, end a job on the fabric |
 | [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
 | [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [stopped-mpi-rank-shows-after-a-minute](stopped-mpi-rank-shows-after-a-minute.md) | Without the preload, a stopped MPI rank showed only after a minute |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
-| [trace-misses-restarted-launcher](trace-misses-restarted-launcher.md) | A trace does not lead to a launcher that has been started again |
-| [twice-failed-fortran-write-ends-job](twice-failed-fortran-write-ends-job.md) | A Fortran write that fails twice and then succeeds ends the job |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unflushable-fortran-ends-sound-program](unflushable-fortran-ends-sound-program.md) | A checkpoint ends a sound Fortran program whose units it cannot flush |
 | [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
+| [unpacked-checkpoints-without-claims-are-not-refused](unpacked-checkpoints-without-claims-are-not-refused.md) | Checkpoints that are unpacked without their claims are not noticed |
+| [unseen-server-death-counts-as-finished](unseen-server-death-counts-as-finished.md) | A run counts as finished if its output server dies unseen |
 | [until-done-reruns-for-a-running-neighbour](until-done-reruns-for-a-running-neighbour.md) | `until_done.sbatch` queued a finished run again for a neighbour |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
+| [waiting-rank-undoes-affinity](waiting-rank-undoes-affinity.md) | A waiting rank can undo a new affinity |
 | [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [woken-node-passes-step-that-failed](woken-node-passes-step-that-failed.md) | A machine that woke from a pause passed a barrier that had failed on all others |
 
@@ -108,6 +106,43 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [cached-listing-stays-in-colleagues-folder](cached-listing-stays-in-colleagues-folder.md) | On sshfs, listings of a colleague's folder still came from the cache |
+| [dead-engine-after-leave-reruns-job](dead-engine-after-leave-reruns-job.md) | An engine that died just after the last vote made the job run again |
+| [ensemble-skips-member-whose-output-is-lost](ensemble-skips-member-whose-output-is-lost.md) | Under `--hosts`, an ensemble skipped a member whose output was lost |
+| [failed-leave-in-destructor-doubles-results](failed-leave-in-destructor-doubles-results.md) | A program went on after its `Job`'s destructor had failed to leave, and the job then restarted |
+| [failed-mpi-postprocessor-reruns-finished-model](failed-mpi-postprocessor-reruns-finished-model.md) | A failed MPI program after the model made the model run again |
+| [failing-pe-hangs-in-mpi-finalize](failing-pe-hangs-in-mpi-finalize.md) | A PE that returned an error hung in `MPI_Finalize` at exit |
+| [failure-before-join-counts-as-finished](failure-before-join-counts-as-finished.md) | Behind a pipe, a member that failed before it joined counted as finished |
+| [gate-shuts-a-later-socket](gate-shuts-a-later-socket.md) | The gate of the tcp provider could shut a socket that had a silent caller's descriptor |
+| [global-exit-0-fails-beside-carried-call](global-exit-0-fails-beside-carried-call.md) | `shmem_global_exit(0)` gave status 1 if other PEs waited in a carried MPI call |
+| [growing-queue-outruns-its-estimate](growing-queue-outruns-its-estimate.md) | A queue of large datagrams grew faster than it was believed to, and ended a sound job |
+| [head-gives-up-on-silent-host-too-soon](head-gives-up-on-silent-host-too-soon.md) | Under `--hosts`, the command gave a silent host only 3 s |
+| [heir-drops-sound-copy-for-its-damaged-one](heir-drops-sound-copy-for-its-damaged-one.md) | An heir dropped an intact piece, and kept its damaged copy |
+| [job-begins-afresh-inside-checkpoint](job-begins-afresh-inside-checkpoint.md) | A job that was given one checkpoint's folder began afresh in it |
+| [kill-behind-tee-counts-as-finished](kill-behind-tee-counts-as-finished.md) | A run counted as finished if its script hid a kill |
+| [kill-without-inodes-counts-as-finished](kill-without-inodes-counts-as-finished.md) | On a disk without inodes, a rank that was killed after leaving left its run "finished" |
+| [killed-deputy-ends-input](killed-deputy-ends-input.md) | Under `--hosts`, a killed deputy gave rank 0 a false end of its input |
+| [killed-output-server-counts-as-finished](killed-output-server-counts-as-finished.md) | A run stayed "finished" if its output server was killed as it wrote the results |
+| [killed-runs-id-fails-twice](killed-runs-id-fails-twice.md) | A killed run's id failed twice, or used up all restarts |
+| [launcher-without-folder-burns-restarts](launcher-without-folder-burns-restarts.md) | A launcher that returned without `--checkpoint-dir` used up the restarts |
+| [launchers-miss-each-other-on-loopback](launchers-miss-each-other-on-loopback.md) | Launchers with restarts never met at 127.0.0.2 |
+| [long-mmap-stalls-other-tests](long-mmap-stalls-other-tests.md) | The script of the long mmap stalled the tests beside it |
+| [mpi-program-after-a-job-is-never-ended](mpi-program-after-a-job-is-never-ended.md) | The launcher did not end an MPI program that followed a job |
+| [mpiexec-dies-of-sigpipe-in-tests](mpiexec-dies-of-sigpipe-in-tests.md) | A test under MPICH's mpiexec now and then saw no output |
+| [own-thread-costs-pe-its-handlers](own-thread-costs-pe-its-handlers.md) | A thread of the library could cost a PE its exit handlers |
+| [paused-shell-waits-in-vfork](paused-shell-waits-in-vfork.md) | A test now and then missed that a script was paused |
+| [profiler-hides-stopped-mpi-rank](profiler-hides-stopped-mpi-rank.md) | A preloaded profiler hid a stopped MPI rank in a script |
+| [renewed-frame-is-reused-too-early](renewed-frame-is-reused-too-early.md) | After a renewal, a frame's memory could be reused before the card had read it |
+| [restart-follows-successful-leave](restart-follows-successful-leave.md) | A rank that died just after its last vote made the job run again |
+| [restarted-container-drops-trace](restarted-container-drops-trace.md) | A restarted container lost its trace |
+| [reused-inode-hides-lost-fortran-output](reused-inode-hides-lost-fortran-output.md) | A reused inode hid lost Fortran output |
+| [short-cuts-end-fabric-job](short-cuts-end-fabric-job.md) | Short cuts, or one broken connection, end a job on the fabric |
+| [sigterm-after-leave-fails-preloaded-run](sigterm-after-leave-fails-preloaded-run.md) | Under the preload, a signal after `leave` failed a finished run |
+| [spare-leaving-in-short-ssh-cut-ends-job](spare-leaving-in-short-ssh-cut-ends-job.md) | A spare that left during a short cut of ssh ended the job |
+| [successor-drops-paused-holders-checkpoint](successor-drops-paused-holders-checkpoint.md) | A successor and a spare dropped the checkpoint of a paused holder |
+| [trace-misses-restarted-launcher](trace-misses-restarted-launcher.md) | A trace did not lead to a launcher that had been started again |
+| [twice-failed-fortran-write-ends-job](twice-failed-fortran-write-ends-job.md) | A Fortran write that failed twice and then succeeded ended the job |
+| [waits-for-disk-in-turn-put-off-removals](waits-for-disk-in-turn-put-off-removals.md) | Old checkpoints piled up while a program waited for the disk after each |
 | [finalize-limit-kills-pe-that-still-saves](finalize-limit-kills-pe-that-still-saves.md) | The limit on `MPI_Finalize` killed a PE that was still saving |
 | [launcher-hangs-on-once-suspended-machine](launcher-hangs-on-once-suspended-machine.md) | A launcher overslept on a machine that had once been suspended |
 | [second-start-on-copied-disk-takes-vote](second-start-on-copied-disk-takes-vote.md) | On a copied disk, the second launcher took the original's vote |

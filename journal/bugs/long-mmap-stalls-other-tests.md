@@ -5,7 +5,7 @@
 **How it showed.** Three tests of `launch.rendezvous.Suspensions` failed within one minute, in two checkouts, with a rank or node that was late. They passed before and after.
 
 **Cause.** The launch tests find their processes by reading every `/proc/PID/environ`. That waits for a process's `mmap`, and `known.long-mmap-holds-back-error` makes one on purpose.
-A read of that process's `cmdline` took 10.9 s, where the tests' jobs have 8 s to start. That the script ran in that very minute is inferred: it was being tried around then.
+A read of that process's `cmdline` took 10.9 s, where the tests' jobs have 8 s to start. The class failed once more when the script was next run beside it.
 
 **Fix.** That script has the machine to itself.
 
