@@ -7,6 +7,7 @@
 **Cause.** dash starts commands with `vfork`. If the child is stopped before `exec`, the shell waits in state D. So it did in 4 of 60 stops of a plain loop.
 
 **Fix.** The harness's `is_stopped` also accepts a shell that waits for such a child. One that runs or sleeps still fails the test.
+The tests that kill a whole job use it too. They also look again once all is stopped, since a script may have started a command meanwhile. Neither race was seen there.
 
 **Cost.** None.
 

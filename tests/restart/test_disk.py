@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness import BIN, LANDFALL, LaunchTest, environment_of, main, status_of, wait_for
+from harness import BIN, LANDFALL, LaunchTest, environment_of, is_stopped, main, status_of, wait_for
 
 SAVER = str(BIN / "saving_rank")
 SAMPLES = Path(__file__).parent / "samples"
@@ -59,12 +59,15 @@ class DiskTest(LaunchTest):
 
     def freeze(self, pids):
         self.signal_all(pids, signal.SIGSTOP)
-        wait_for(lambda: all(status_of(pid, "State") in "TZ" for pid in pids), "the pause")
+        wait_for(lambda: all(status_of(pid, "State") in "Z" or is_stopped(pid) for pid in pids),
+                 "the pause")
 
     def kill_everything(self):
-        pids = self.processes()
-        self.freeze(pids)
-        self.signal_all(pids, signal.SIGKILL)
+        pids = set()
+        while fresh := set(self.processes()) - pids:  # A script may just have started a command.
+            self.freeze(sorted(fresh))
+            pids |= fresh
+        self.signal_all(sorted(pids), signal.SIGKILL)
         self.await_end_of_all()
 
     def touch(self, *names):
