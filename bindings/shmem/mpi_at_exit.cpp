@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 
+#include <atomic>
 #include <cstdint>
 
 #include "base/program_threads.hpp"
@@ -32,6 +33,13 @@ std::uintptr_t comm_self() {
 }  // namespace
 
 bool is_mpi_running() { return answers_yes("PMPI_Initialized") && !answers_yes("PMPI_Finalized"); }
+
+bool has_mpi_ended() {
+  constexpr std::int32_t kEndedInOpenMpi = 5;
+  auto* state = static_cast<std::int32_t*>(dlsym(RTLD_DEFAULT, "ompi_mpi_state"));
+  return state != nullptr ? std::atomic_ref(*state).load() == kEndedInOpenMpi
+                          : answers_yes("PMPI_Finalized");
+}
 
 // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, newest first.
 void at_mpi_finalize(int (*first)()) {

@@ -31,6 +31,7 @@ namespace landfall::shmem {
 namespace {
 
 constexpr std::string_view kGlobalExit = "shmem_global_exit with status ";
+constexpr std::string_view kExitStatus = "exit status ";
 constexpr std::string_view kWaitsInMpi = ", and its exit handler waits in MPI_Finalize";
 constexpr auto kWatchPeriod = std::chrono::milliseconds(250);
 constexpr auto kTimeToSeeParking = kWatchPeriod / 10;
@@ -42,18 +43,26 @@ constexpr auto kTimeToFinalize = std::chrono::seconds(4);
 
 bool is_under_landfall_run() { return std::getenv("LANDFALL_RANK") != nullptr; }
 
+std::optional<int> status_after(std::string_view words, const Error& error) {
+  const std::size_t place = std::string_view(error.what()).find(words);
+  if (error.code() != Code::rank_aborted || place == std::string_view::npos) return std::nullopt;
+  return static_cast<int>(std::strtol(error.what() + place + words.size(), nullptr, 10));
+}
+
 /// The status of the shmem_global_exit that caused this error, if one did.
 std::optional<int> global_exit_status(const Error& error) {
-  const char* text = std::strstr(error.what(), kGlobalExit.data());
-  if (error.code() != Code::rank_aborted || text == nullptr) return std::nullopt;
-  return static_cast<int>(std::strtol(text + kGlobalExit.size(), nullptr, 10));
+  return status_after(kGlobalExit, error);
+}
+
+bool is_from_mpi_finalize(const Error& error) {
+  return std::strstr(error.what(), kWaitsInMpi.data()) != nullptr;
 }
 
 std::atomic<bool> main_has_begun_exit = false;
 
 /// Whether a failing PE has only tired of waiting for this one's exit handlers, which then go on.
 bool spares_this_pe(const Error& error) {
-  return main_has_begun_exit && std::strstr(error.what(), kWaitsInMpi.data()) != nullptr;
+  return main_has_begun_exit && is_from_mpi_finalize(error);
 }
 
 /// The usual launcher, to which shmem_global_exit(0) is a good end although it aborts the job.
@@ -118,6 +127,9 @@ int announce(const char* call, const std::exception& cause) {
   const auto* error = dynamic_cast<const Error*>(&cause);
   if (error != nullptr && error->code() == Code::rank_aborted) {
     if (const auto status = global_exit_status(*error)) return *status;
+    // That PE may never get to exit, and then its launcher would not learn its status.
+    if (is_from_mpi_finalize(*error))
+      return status_after(kExitStatus, *error).value_or(EXIT_FAILURE);
     // The library aborts for a PE that causes a deadlock.
     if (runtime == nullptr || error->rank() != runtime->job.rank() || announced)
       return EXIT_FAILURE;
@@ -205,7 +217,8 @@ bool may_finalize_in_vain() {
 void abort_from_mpi_finalize() {
   const std::scoped_lock keeps_from_leaving(runtime->mutex);
   if (!runtime->watching || !begin_ending(Ending::after_exit_handlers)) return;
-  runtime->job.abort(fmt::format("exit status {}{}", ending_status.load(), kWaitsInMpi));
+  flush_output();  // mpiexec kills this PE once another has exited.
+  runtime->job.abort(fmt::format("{}{}{}", kExitStatus, ending_status.load(), kWaitsInMpi));
   allow_for_others(ending_status);
 }
 
@@ -227,7 +240,8 @@ int limit_this_handler() try {
     return !has_returned;
   };
   start_quiet_thread([=] {
-    if (is_member() && runs_out_of_time([] { return true; })) abort_from_mpi_finalize();
+    if (is_member() && runs_out_of_time([] { return true; }) && !has_mpi_ended())
+      abort_from_mpi_finalize();
     if (runs_out_of_time(may_finalize_in_vain))
       skip_handlers(ending_status, "one is slow to finalize MPI in a job that has ended");
   }).detach();
@@ -344,7 +358,7 @@ void ignore_caught_signals() {
   if (is_member()) {
     begin_ending(Ending::after_exit_handlers);
     if (exit_status == 0) return guarded("exit without shmem_finalize", leave);
-    runtime->job.abort(fmt::format("exit status {}", exit_status));
+    runtime->job.abort(fmt::format("{}{}", kExitStatus, exit_status));
     allow_for_others(exit_status);
   }
   if (clock_now() >= earliest_exit.load()) return;

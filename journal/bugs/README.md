@@ -71,6 +71,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [own-handler-hangs-in-mpi-call](own-handler-hangs-in-mpi-call.md) | Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut |
 | [pair-does-not-outlive-reboot](pair-does-not-outlive-reboot.md) | A job of two nodes did not outlive the reboot of one |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
+| [pe-failing-in-a-thread-hangs-in-mpi-finalize](pe-failing-in-a-thread-hangs-in-mpi-finalize.md) | A PE whose second thread exits with an error hangs in `MPI_Finalize` |
 | [pending-send-is-slow-beside-busy-processes](pending-send-is-slow-beside-busy-processes.md) | Beside busy processes, a carried call with a pending send is slow |
 | [plain-data-is-refused](plain-data-is-refused.md) | Some types without a pointer need `kIsPlainData` |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
@@ -106,6 +107,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [failing-pe-in-mpi-finalize-loses-its-output](failing-pe-in-mpi-finalize-loses-its-output.md) | A failing PE in `MPI_Finalize` lost its output and status under mpiexec |
+| [handler-after-mpi-finalize-is-cut](handler-after-mpi-finalize-is-cut.md) | A failing PE's exit handler was cut off after its `MPI_Finalize` |
 | [cached-listing-stays-in-colleagues-folder](cached-listing-stays-in-colleagues-folder.md) | On sshfs, listings of a colleague's folder still came from the cache |
 | [dead-engine-after-leave-reruns-job](dead-engine-after-leave-reruns-job.md) | An engine that died just after the last vote made the job run again |
 | [ensemble-skips-member-whose-output-is-lost](ensemble-skips-member-whose-output-is-lost.md) | Under `--hosts`, an ensemble skipped a member whose output was lost |

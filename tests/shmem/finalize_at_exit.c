@@ -1,6 +1,7 @@
 /* Exit handlers call MPI_Finalize. The argument says what PE 0 does as the job ends: it "dies",
  * "computes", "is-gone" before the others make that call, or "saves" for long in a handler.
- * Or it "fails" by returning 3, or saves while "all-fail". */
+ * Or it "fails" by returning 3, or saves while "all-fail". Or all fail, and "go-on" after that
+ * call. */
 #include <mpi.h>
 #include <shmem.h>
 #include <signal.h>
@@ -28,6 +29,13 @@ static void finalize_once(void) {
 /* Longer than MPI_Finalize may wait for a PE that is gone. */
 static void save(void) { sleep(6); }
 
+static void finalize_and_go_on(void) {
+  MPI_Finalize();
+  save();
+  shmem_barrier_all();
+  puts("the handler has gone on");
+}
+
 int main(int argc, char** argv) {
   static int others = 0;
   static int process = 0;
@@ -40,6 +48,7 @@ int main(int argc, char** argv) {
   shmem_init();
   me = shmem_my_pe();
   if (strcmp(argv[1], "all-fail") == 0) return me != 0 || atexit(save) == 0 ? 3 : 2;
+  if (strcmp(argv[1], "go-on") == 0) return atexit(finalize_and_go_on) == 0 ? 3 : 2;
   if (me == 0) {
     shmem_wait_until(&others, SHMEM_CMP_EQ, shmem_n_pes() - 1);
     if (strcmp(argv[1], "dies") == 0) raise(SIGKILL);
