@@ -1,14 +1,21 @@
-# Checkpoints that are unpacked without their claims are not noticed
+# Checkpoints that were unpacked without their claims were not noticed
 
-**Open.** No fix was built.
+**Open in part,** for shifts that ran on 0.5.0.
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A backup of only the `checkpoint-*` folders is unpacked where another run of that name has made several shifts. The job goes on from that run's state, with status 0.
+**How it showed.** A backup of only the `checkpoint-*` folders was unpacked where another run of that name had made several shifts. The job went on from that run's state, with status 0.
 
-**Cause.** A checkpoint whose claim is missing counts as the folder's own.
+**Cause.** A checkpoint whose claim was missing counted as the folder's own.
 
-**What a fix needs.** Sound folders have such checkpoints too: after a resume from a copy without claims, or if an old one cannot be removed. A claim lists earlier runs, but a checkpoint names only its attempt if the job can restart.
-So claims would have to list the checkpoints that they found, which changes the format.
+**Fix.** Each claim and record has a lineage: the number and id of its claim and of all before it. A folder is refused if its newest lineage has another id under a checkpoint's number.
+The record has it too, so that it survives a copy without claims. A run's own older backup agrees with it.
 
-**Test.** The expected failure `known.unpacked-checkpoints-without-claims-are-not-refused`.
+**What is left.** 0.5.0 kept the ids of removed claims only among the numbers of runs, and none for a job that could restart. So a stranger under such a number looks the same as the run's own older backup, and passes.
+So does a backup of 0.5.0 whose number is above all that the folder has.
+
+**Not chosen.** Listing only the checkpoints that a claim found would refuse a run's own older backup. One id for the whole run would pass two branches of it.
+
+**Cost.** 16 bytes for each shift or restart, in each claim and record. The format stays 1, since older readers skip the field.
+
+**Test.** `restart.owners.CopiesWithoutClaims`, and the expected failure `known.unpacked-checkpoints-pass-in-folder-of-0-5-0`.

@@ -167,7 +167,8 @@ add_library(dying_command MODULE dying_command.c)
 target_compile_definitions(dying_command PRIVATE _GNU_SOURCE)
 set_target_properties(dying_command PROPERTIES C_VISIBILITY_PRESET default
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-add_restart_tests(owners Inputs FedInputs Members Copies Restarts Adoptions LateClaims Losses)
+add_restart_tests(owners Inputs FedInputs Members Copies CopiesWithoutClaims Restarts Adoptions
+                  LateClaims Losses)
 set_tests_properties(restart.owners.Adoptions restart.owners.LateClaims restart.owners.Losses
                      PROPERTIES LABELS no-sanitizer)
 add_executable(dropping_rank dropping_rank.cpp)

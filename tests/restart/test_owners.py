@@ -281,6 +281,85 @@ class Copies(DiskTest):
                    status=2)
 
 
+class CopiesWithoutClaims(DiskTest):
+    def shifts(self, *steps, options="--nodes 2"):
+        for step in steps:
+            self.assertIn("rank 0: saved", self.run_saver(options, f"save={step} unfinished"))
+
+    def back_up(self, name):
+        shutil.copytree(self.dir, self.folder / name, ignore=shutil.ignore_patterns("claim-*"))
+
+    def unpack(self, name):
+        shutil.copytree(self.folder / name, self.dir, dirs_exist_ok=True)
+
+    def archive(self, name):
+        self.back_up(name)
+        shutil.rmtree(self.dir)
+
+    def assert_mixed_by(self, name):
+        self.unpack(name)
+        self.assert_refuses("the files of two runs")
+        self.listing(1)
+
+    def test_one_is_refused_in_the_folder_of_a_longer_run(self):
+        self.shifts(1)
+        self.archive("first")
+        self.shifts(5, 6, 7, options="--nodes 2 --max-restarts 1")
+        self.assert_mixed_by("first")
+
+    def test_and_in_that_of_a_shorter_one(self):
+        self.shifts(1, 2, 3)
+        self.archive("first")
+        self.shifts(5)
+        self.assert_mixed_by("first")
+
+    def test_and_of_a_run_that_went_on_from_such_a_copy(self):
+        self.shifts(1)
+        self.archive("first")
+        self.shifts(5, 6, 7)
+        self.archive("second")
+        self.unpack("second")
+        self.shifts(8)
+        self.assert_mixed_by("first")
+
+    def test_two_branches_of_a_run_are_refused_together(self):
+        self.shifts(1)
+        self.back_up("start")
+        self.shifts(2)
+        self.archive("first")
+        self.unpack("start")
+        self.shifts(5)
+        self.archive("second")
+        self.unpack("second")
+        self.assert_mixed_by("first")
+
+    def test_a_runs_own_copies_go_together(self):
+        self.shifts(1, options="--nodes 2 --max-restarts 1")
+        self.back_up("early")
+        shutil.copytree(self.dir, self.folder / "early with claims")
+        self.shifts(2, 3, 4)
+        self.archive("late")
+        self.unpack("late")
+        self.shifts(5, 6)
+        self.unpack("early")
+        self.assert_restores(6)
+        shutil.rmtree(self.dir)
+        self.unpack("early with claims")
+        self.unpack("late")
+        self.assert_restores(4)
+
+    def test_one_of_format_1_is_known_by_its_own_run_and_no_other(self):
+        shutil.copytree(SAMPLES / "format-1", self.dir)
+        self.back_up("stored")
+        self.shifts(9, 10, options="--nodes 3")
+        self.unpack("stored")
+        self.assert_restores(10, "--nodes 3", 3)
+        shutil.rmtree(self.dir)
+        self.shifts(1, 2, 3, options="--nodes 3")
+        self.unpack("stored")
+        self.assert_refuses("the files of two runs", "--nodes 3")
+
+
 class Adoptions(DiskTest):
     def adopt(self, **variables):
         return self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea", env=variables)

@@ -30,7 +30,15 @@ struct Encoder {
     put(numbers.size() * sizeof(std::uint64_t));
     for (const std::uint64_t number : numbers) put(number);
   }
-  /// Only as a block's last field.
+  // These two only as a block's last field.
+  void put(const Lineage& lineage) {
+    if (lineage.empty()) return;
+    put(lineage.size() * 2 * sizeof(std::uint64_t));
+    for (const auto& [number, id] : lineage) {
+      put(number);
+      put(id);
+    }
+  }
   void put(const std::optional<std::uint64_t>& number) {
     if (number) put(*number);
   }
@@ -68,6 +76,12 @@ struct Decoder {
     Decoder block{file};
     get(block);
     for (std::uint64_t number = 0; !block.rest.empty(); numbers.insert(number)) block.get(number);
+  }
+  void get(Lineage& lineage) {
+    Decoder block{file};
+    if (!rest.empty()) get(block);
+    for (std::uint64_t number = 0, id = 0; !block.rest.empty(); lineage.emplace(number, id))
+      block.get_all(number, id);
   }
   void get(std::optional<std::uint64_t>& number) {
     if (!rest.empty()) get(number.emplace());
@@ -132,17 +146,19 @@ DiskError damage(const Path& file, std::string_view what) {
 }
 
 std::vector<std::byte> encode(const Claim& claim) {
-  return wrap(kClaimMagic, block_of(encode(claim.owner), claim.id, claim.run, claim.attempt,
-                                    claim.host, claim.boot, claim.superseded, claim.adopted,
-                                    claim.launcher, claim.paths, claim.input[0], claim.input[1]));
+  return wrap(kClaimMagic,
+              block_of(encode(claim.owner), claim.id, claim.run, claim.attempt, claim.host,
+                       claim.boot, claim.superseded, claim.adopted, claim.launcher, claim.paths,
+                       claim.input[0], claim.input[1], claim.lineage));
 }
 
 std::vector<std::byte> encode(const Record& record) {
   Encoder pieces;
   for (const Piece& piece : record.pieces)
     pieces.put(block_of(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum));
-  return wrap(kRecordMagic, block_of(encode(record.owner), record.id, record.sequence, record.step,
-                                     pieces.bytes, record.input[0], record.input[1]));
+  return wrap(kRecordMagic,
+              block_of(encode(record.owner), record.id, record.sequence, record.step, pieces.bytes,
+                       record.input[0], record.input[1], record.lineage));
 }
 
 Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
@@ -154,6 +170,7 @@ Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
   if (!fields.rest.empty()) fields.get(claim.adopted);
   if (!fields.rest.empty())
     fields.get_all(claim.launcher, claim.paths, claim.input[0], claim.input[1]);
+  fields.get(claim.lineage);
   return claim;
 }
 
@@ -164,6 +181,7 @@ Record read_record(Storage& storage, const Path& file) {
   Decoder fields{file, body};
   fields.get_all(record.owner, record.id, record.sequence, record.step, pieces);
   if (!fields.rest.empty()) fields.get_all(record.input[0], record.input[1]);
+  fields.get(record.lineage);
   while (!pieces.rest.empty()) {
     Piece& piece = record.pieces.emplace_back();
     pieces.get_block(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum);

@@ -28,6 +28,10 @@ struct Identity {
 /// The host of a claim that `--resume-as` has made.
 inline constexpr const char* kAdoptingHost = "a machine that runs `landfall checkpoints`";
 
+/// The number and id of a claim, and of all that are known to have come before it. Empty in the
+/// files of earlier releases.
+using Lineage = std::set<std::pair<std::uint64_t, std::uint64_t>>;
+
 /// Says who has used the folder, from a Job's first checkpoint call to its end.
 struct Claim {
   Identity owner;
@@ -45,6 +49,7 @@ struct Claim {
   /// A hash of rank 0's own folder and input file. On a spare, `owner` keeps the earlier ones.
   std::uint64_t paths = 0;
   InputMark input{};  ///< That of the record which the job goes on from.
+  Lineage lineage{};
 
   bool is_adoption() const { return host == kAdoptingHost; }
   /// The same for all attempts of a run, and for all writers that a Job starts.
@@ -70,6 +75,7 @@ struct Record {
   /// What rank 0 may have read of a pipe that its launcher feeds, or zeroes. It counts in place of
   /// `owner.input_hash`.
   InputMark input{};
+  Lineage lineage{};  ///< Its claim's, which a copy may lack. Empty in a part.
 };
 
 /// CRC-64/XZ

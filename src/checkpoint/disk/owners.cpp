@@ -50,6 +50,13 @@ bool is_of_own_past(const Key& key, const Claims& claims) {
          (run == newest.run_or_id() || newest.superseded.contains(run));
 }
 
+/// Whether another claim had that number. One that the lineage does not reach proves nothing.
+bool contradicts(const Key& key, const Lineage& lineage) {
+  const auto first = lineage.lower_bound({key.claim, 0});
+  return first != lineage.end() && first->first == key.claim &&
+         !lineage.contains({key.claim, key.id});
+}
+
 }  // namespace
 
 std::string describe_difference(const Identity& theirs, const Identity& mine) {
@@ -73,21 +80,45 @@ std::string describe_difference(const Identity& theirs, const Identity& mine) {
 
 std::optional<Identity> find_owner(const Folder& folder) {
   const Claims claims = read_claims(folder);
-  std::optional<Identity> newest;
+  std::vector<std::pair<Key, Record>> records;
+  Lineage lineage;
   for (const Key& key : folder.checkpoints()) {
-    const std::optional<Record> record = unless_damaged([&] { return folder.record_of(key); });
+    std::optional<Record> record = unless_damaged([&] { return folder.record_of(key); });
     if (!record) continue;
-    Identity owner = owner_of(key, *record, claims);
+    if (lineage.empty()) lineage = record->lineage;
+    records.emplace_back(key, std::move(*record));
+  }
+  std::optional<Identity> newest;
+  for (const auto& [key, record] : records) {
+    Identity owner = owner_of(key, record, claims);
     if (!newest) newest = owner;
     if (!newest->input_hash) owner.input_hash.reset();  // An earlier release ran the last shift.
-    if (describe_difference(owner, *newest).empty() && is_of_own_past(key, claims)) continue;
+    if (describe_difference(owner, *newest).empty() && is_of_own_past(key, claims) &&
+        !contradicts(key, lineage))
+      continue;
     throw MixedFolder(fmt::format(
         "{} holds the files of two runs, as after a copy into a used folder. Copy into an empty "
         "one, or move away one run's, such as {} of '{:.60}'",
-        folder.path().string(), folder.path_of(key).filename().string(), record->owner.command));
+        folder.path().string(), folder.path_of(key).filename().string(), record.owner.command));
   }
   if (!newest && !claims.empty()) newest = claims.begin()->second.owner;
   return newest;
+}
+
+Lineage trace_lineage(const Folder& folder) {
+  Lineage lineage;
+  for (const std::uint64_t number : folder.claims()) {
+    std::optional<Claim> claim = folder.claim(number);
+    if (!claim) continue;
+    lineage.emplace(number, claim->id);
+    lineage.merge(claim->lineage);
+  }
+  for (const Key& key : folder.checkpoints()) {
+    if (!lineage.emplace(key.claim, key.id).second) continue;
+    if (auto record = unless_damaged([&] { return folder.record_of(key); }))
+      lineage.merge(record->lineage);
+  }
+  return lineage;
 }
 
 }  // namespace landfall::disk

@@ -16,6 +16,9 @@ std::string describe_difference(const Identity& theirs, const Identity& mine);
 /// MixedFolder.
 std::optional<Identity> find_owner(const Folder& folder);
 
+/// All claims that the folder's files tell of, for a new one to inherit.
+Lineage trace_lineage(const Folder& folder);
+
 /// A copy has put the checkpoints of two runs together, and only the user knows which is meant.
 struct MixedFolder : Refusal {
   using Refusal::Refusal;

@@ -169,6 +169,7 @@ Record Scribe::gather_record(const Key& key) const {
   std::ranges::sort(whole.pieces, {}, &Piece::rank);
   if (whole.pieces.size() != whole.owner.ranks)
     throw damage(folder_.path_of(key), "it lacks a rank");
+  whole.lineage = tenancy_.claim().lineage;
   return whole;
 }
 

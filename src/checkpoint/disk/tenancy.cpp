@@ -59,6 +59,8 @@ void Tenancy::take(Right right, const Patience& patience) {
       claim_.superseded = past_runs();
       claim_.superseded.erase(claim_.run_or_id());
       next_ = std::max(number, keys.empty() ? 0 : keys.front().claim) + 1;
+      claim_.lineage = trace_lineage(folder_);
+      claim_.lineage.emplace(next_, claim_.id);
       newest_sealed_ = find_newest_sealed();
       view_ = view_of(number);
       follows_ = number;
