@@ -17,13 +17,13 @@ PIECE = 8 * WORDS
 
 
 class RoomTest(ShutdownsTest):
-    def held(self, machine):
+    def held(self, machine, name="memfd:(?!.*board)"):
         """The bytes in each memory file of that launcher, by inode."""
         keeper, = self.processes("landfall-keeper", machine=machine)
         files = {}
         for path in Path(f"/proc/{keeper}/fd").iterdir():
             with contextlib.suppress(FileNotFoundError):
-                if re.search("memfd:(?!.*board)", os.readlink(path)):
+                if re.search(name, os.readlink(path)):
                     status = path.stat()
                     files[status.st_ino] = status.st_blocks * 512
         return files
@@ -73,6 +73,58 @@ class SoleHeirs(RoomTest):
             self.boot(machine, *self.line)
         self.await_text("restored 1 whole", self.NODES)
         wait_for(lambda: sum(self.held(3).values()) < 2.5 * PIECE, "what it passed on to be freed")
+        self.all_restore()
+
+
+class BurdenedHeirs(RoomTest):
+    NODES, SPARES = 4, 1
+
+    def shut_down_and_return(self, *machines):
+        """Returns once the next ranks have started. They have yet to restore."""
+        self.line = ("--max-restarts 2", BIN / "saving_rank", f"resize={WORDS}", "say=begun#1",
+                     "await_file=on#1", "restore", "save=1#0", "await_error#0", "await_file=go")
+        for machine in range(self.NODES + self.SPARES):
+            self.boot(machine, *self.line)
+        self.await_text("saved 1", self.NODES)
+        self.tell_to_end(*machines)
+        self.await_exits(*machines)
+        for heir in self.launchers:  # Ranks that did not wait would start long before it is done.
+            self.throttle(heir, "100mbit")
+        # No launcher is left over, so all are members.
+        for machine in machines[:self.NODES - len(self.launchers)]:
+            self.boot(machine, *self.line)
+        self.await_text("begun", self.NODES)
+        for machine in self.launchers:
+            self.assertLess(sum(self.inherited(machine)), 2.5 * PIECE, f"launcher {machine}")
+
+    def inherited(self, machine):
+        return self.held(machine, "memfd:landfall-inherited").values()
+
+    def test_hand_back_all_but_their_share_before_ranks_start(self):
+        self.shut_down_and_return(0, 1, 2, 3)
+        (self.folder / "on").touch()
+        self.all_restore()
+
+    def test_leave_no_piece_with_one_other_launcher_alone(self):
+        self.shut_down_and_return(0, 1, 2, 3)
+        # The heir keeps two pieces, and each of the other two is with both of its holders.
+        total = sum(size for machine in self.launchers for size in self.inherited(machine))
+        self.assertEqual(round(total / PIECE), 6)
+        self.kill(1)
+        self.boot(1, *self.line)
+        (self.folder / "on").touch()
+        self.all_restore()
+
+
+class BurdenedFollowers(RoomTest):
+    NODES, SPARES = 7, 0
+    shut_down_and_return = BurdenedHeirs.shut_down_and_return
+    inherited = BurdenedHeirs.inherited
+
+    def test_hand_back_to_other_followers(self):
+        self.shut_down_and_return(0, 1, 2, 3, 4, 5)
+        self.assertEqual(sum(self.inherited(6)), 0)
+        (self.folder / "on").touch()
         self.all_restore()
 
 

@@ -132,6 +132,14 @@ void CheckpointService::inherit(const std::vector<Bequest>& bequests) {
   trim_if([&](const File& file) { return file == arrived; });
 }
 
+void CheckpointService::note_handed_back(int place, std::vector<Bequest> bequests) {
+  std::vector<Deposit> removed;
+  removed.push_back(ledger_.note_handed_back(place, std::exchange(bequests, {})));
+  trim_if(
+      [&](const File& file) { return std::ranges::count(removed[0], file, &HeldPiece::file) > 0; });
+  discard(std::move(removed));
+}
+
 void CheckpointService::watch_files(const CheckpointId& origin) {
   for (const auto& [rank, deposit] : ledger_.deposits_of(origin)) {
     for (const auto& [piece, file] : deposit) {

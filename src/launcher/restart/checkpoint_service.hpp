@@ -40,6 +40,8 @@ class CheckpointService {
   bool is_freeing();
   /// Frees those of the pieces that it holds already.
   void inherit(const std::vector<Bequest>& bequests);
+  /// As in Ledger, and only while no rank runs.
+  void note_handed_back(int place, std::vector<Bequest> bequests);
   void note_damaged(const Bequest& copy) { ledger_.note_damaged(copy); }
 
   /// Frees the memory of a finished Job but its checkpoint, once no other process uses it.

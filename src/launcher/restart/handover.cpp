@@ -11,6 +11,8 @@
 namespace landfall {
 namespace {
 
+// Each message begins with the tag of its transfer.
+
 /// Field: a Bequest::Label and a CheckpointPiece for each piece, in the order of their bytes.
 constexpr const char* kList = "bequests";
 /// Fields: their offset among all, and the bytes.
@@ -19,6 +21,8 @@ constexpr const char* kBytes = "bequeathed";
 constexpr const char* kTaken = "taken";
 constexpr std::uint64_t kRefused = UINT64_MAX;
 constexpr std::uint64_t kNotYet = kRefused - 1;
+/// To node 0, which starts no rank of that attempt until the same comes with the tag 0.
+constexpr const char* kHandingBack = "handing back";
 
 constexpr std::uint64_t kChunk = 256 << 10;
 /// Statuses wait behind the bytes in flight, and a launcher whose statuses are late counts as lost.
@@ -51,43 +55,106 @@ void Handover::PieceCheck::advance(std::uint64_t bytes) {
 }
 
 void Handover::deliver(const LauncherId& sender, const Fields& fields) {
-  if (is_message(fields, kTaken, 1)) {
-    if (departure_ && departure_->heir == sender && agreement_.heir() == sender)
-      take_answer(*departure_, fields);
-  } else if (!agreement_.may_inherit_from(sender)) {
+  if (is_message(fields, kHandingBack, 1))
+    handing_back_[sender] = parse_count(fields[1], 0, UINT64_MAX);
+  const bool is_answer = is_message(fields, kTaken, 2);
+  const bool is_list = is_message(fields, kList, 2);
+  if (!is_answer && !is_list && !is_message(fields, kBytes, 3)) return;
+  const Transfer transfer{sender, parse_count(fields[1], 0, UINT64_MAX)};
+  if (is_answer) {
+    if (departure_ && departure_->transfer == transfer && due_departure() == transfer)
+      take_answer(*departure_, parse_count(fields[2], 0, UINT64_MAX));
+  } else if (!may_take(transfer)) {
     return;
-  } else if (is_message(fields, kList, 1)) {
-    take_list(sender, fields[1]);
-  } else if (is_message(fields, kBytes, 2) && arrivals_.contains(sender)) {
-    take_bytes(sender, parse_count(fields[1], 0, UINT64_MAX), fields[2]);
+  } else if (is_list) {
+    take_list(transfer, fields[2]);
+  } else if (arrivals_.contains(transfer)) {
+    take_bytes(transfer, parse_count(fields[2], 0, UINT64_MAX), fields[3]);
   }
 }
 
 void Handover::repeat_for(const LauncherId& id) {
-  if (departure_ && departure_->heir == id) departure_.reset();
-  if (arrivals_.contains(id)) answer(id);
+  if (departure_ && departure_->transfer.first == id) departure_->is_listed = false;
+  if (tag_ != 0 && agreement_.plan().members.front().id() == id) tell_node_0();
+  for (const auto& [transfer, arrival] : arrivals_) {
+    if (transfer.first == id) answer(transfer);
+  }
+}
+
+/// Pieces change hands only while the attempt runs at both ends. Each then tells its holdings anew
+/// before the next plan.
+void Handover::follow_attempt(Time now) {
+  const Status& status = agreement_.status();
+  const bool runs = status.phase == LauncherPhase::running;
+  if (!runs) {
+    owed_places_.clear();
+  } else if (std::exchange(tag_, status.tag) != status.tag) {
+    for (const auto& [place, bequests] : checkpoints_.ledger().list_surplus(status.history.place))
+      owed_places_.push_back(place);
+    answered_at_ = now;
+  } else if (!owed_places_.empty() && now - answered_at_ >= patience_) {
+    note_answer(HeirAnswer::refuses);
+  }
+  const bool hands_back =
+      !owed_places_.empty() || (runs && hands_back_ && checkpoints_.is_freeing());
+  if (std::exchange(hands_back_, hands_back) != hands_back) tell_node_0();
+}
+
+void Handover::tell_node_0() {
+  mesh_.send(agreement_.plan().members.front().id(),
+             {kHandingBack, std::to_string(hands_back_ ? tag_ : 0)});
+}
+
+bool Handover::holds_start() const {
+  return hands_back_ ||
+         std::ranges::any_of(handing_back_, [&](const auto& each) { return each.second == tag_; });
+}
+
+Wanted Handover::wanted() const {
+  Wanted wanted = agreement_.wanted();
+  if (const auto due = due_departure()) wanted.urgent.insert(due->first.launcher);
+  return wanted;
 }
 
 void Handover::advance() {
-  const std::optional<LauncherId> heir = agreement_.heir();
-  if (heir && (!departure_ || departure_->heir != heir)) send_list(*heir);
-  if (heir && departure_) send_bytes(*departure_);
+  const std::optional<Transfer> due = due_departure();
+  if (departure_ && departure_->transfer != due) departure_.reset();
+  if (due && !departure_) {
+    const Ledger& ledger = checkpoints_.ledger();
+    const int place = agreement_.status().history.place;
+    departure_ =
+        Departure{*due, due->second == 0 ? ledger.bequeath()
+                                         : ledger.list_surplus(place)[owed_places_.front()]};
+  }
+  if (departure_) {
+    if (!std::exchange(departure_->is_listed, true)) send_list(*departure_);
+    send_bytes(*departure_);
+  }
   for (auto each = arrivals_.begin(); each != arrivals_.end();) {
-    const bool goes_on = agreement_.may_inherit_from(each->first);
+    const bool goes_on = may_take(each->first);
     if (!goes_on) release(each->second);
     if (goes_on && each->second.taken == kNotYet) admit(each->first);
     each = goes_on ? std::next(each) : arrivals_.erase(each);
   }
 }
 
-void Handover::send_list(const LauncherId& heir) {
-  departure_ = Departure{heir, checkpoints_.ledger().bequeath()};
+std::optional<Handover::Transfer> Handover::due_departure() const {
+  if (const std::optional<LauncherId> heir = agreement_.heir()) return Transfer{*heir, 0};
+  if (owed_places_.empty() || agreement_.status().phase != LauncherPhase::running)
+    return std::nullopt;
+  return Transfer{agreement_.plan().members[owed_places_.front()].id(), tag_};
+}
+
+void Handover::send_list(Departure& departure) {
+  departure.sent = 0;
+  departure.answers.clear();
   std::string list;
-  for (const auto& [label, held] : departure_->bequests) {
+  for (const auto& [label, held] : departure.bequests) {
     list.append(reinterpret_cast<const char*>(&label), sizeof label);
     list.append(reinterpret_cast<const char*>(&held.piece), sizeof held.piece);
   }
-  mesh_.send(heir, {kList, list});
+  const auto& [taker, tag] = departure.transfer;
+  mesh_.send(taker, {kList, std::to_string(tag), list});
 }
 
 void Handover::send_bytes(Departure& departure) {
@@ -100,31 +167,45 @@ void Handover::send_bytes(Departure& departure) {
   for (const Bequest& each : departure.bequests) {
     const auto& [piece, file] = each.held;
     for (end += piece.bytes; sent < std::min(end, limit);) {
-      Fields fields{kBytes, std::to_string(sent)};
+      Fields fields{kBytes, std::to_string(departure.transfer.second), std::to_string(sent)};
       std::string& bytes = fields.emplace_back(
           std::min({kChunk, end - sent, std::max(limit - sent, kLeastInFlight)}), '\0');
       const auto offset = static_cast<off_t>(piece.offset + piece.bytes - (end - sent));
       checked(::pread(file->get(), bytes.data(), bytes.size(), offset), "read a checkpoint");
-      mesh_.send(departure.heir, fields);
+      mesh_.send(departure.transfer.first, fields);
       sent += bytes.size();
     }
   }
 }
 
-void Handover::take_answer(Departure& departure, const Fields& fields) {
-  const std::uint64_t taken = parse_count(fields[1], 0, UINT64_MAX);
-  if (taken == kRefused) return agreement_.note_answer(HeirAnswer::refuses);
-  if (taken == kNotYet) return agreement_.note_answer(HeirAnswer::has_more);
+void Handover::take_answer(Departure& departure, std::uint64_t taken) {
+  if (taken == kRefused) return note_answer(HeirAnswer::refuses);
+  if (taken == kNotYet) return note_answer(HeirAnswer::has_more);
   const Time now = clock_now();
   departure.answers.emplace_back(now, taken);
   while (departure.answers.front().first < now - kLongestQueue) departure.answers.pop_front();
   departure.sent = std::max(departure.sent, taken);
   const bool is_all = taken == count_bytes(departure.bequests);
-  agreement_.note_answer(is_all ? HeirAnswer::has_all : HeirAnswer::has_more);
+  if (is_all && departure.transfer.second != 0)
+    checkpoints_.note_handed_back(owed_places_.front(), std::exchange(departure.bequests, {}));
+  note_answer(is_all ? HeirAnswer::has_all : HeirAnswer::has_more);
 }
 
-void Handover::take_list(const LauncherId& sender, std::string_view list) {
-  if (arrivals_.contains(sender)) return answer(sender);
+void Handover::note_answer(HeirAnswer answer) {
+  if (agreement_.heir()) return agreement_.note_answer(answer);
+  answered_at_ = clock_now();
+  if (answer != HeirAnswer::has_more) owed_places_.pop_front();
+}
+
+bool Handover::may_take(const Transfer& transfer) const {
+  if (transfer.second == 0) return agreement_.may_inherit_from(transfer.first);
+  const Status& status = agreement_.status();
+  return status.tag == transfer.second &&
+         (status.phase == LauncherPhase::accepted || status.phase == LauncherPhase::running);
+}
+
+void Handover::take_list(const Transfer& transfer, std::string_view list) {
+  if (arrivals_.contains(transfer)) return answer(transfer);
   Arrival arrival{std::make_shared<Fd>(::memfd_create("landfall-inherited", MFD_CLOEXEC)), {}};
   Bytes rest = std::as_bytes(std::span(list));
   while (const auto label = take<Bequest::Label>(rest)) {
@@ -140,28 +221,30 @@ void Handover::take_list(const LauncherId& sender, std::string_view list) {
     });
   });
   arrival.taken = kNotYet;
-  arrivals_.emplace(sender, std::move(arrival));
-  admit(sender);
+  arrivals_.emplace(transfer, std::move(arrival));
+  admit(transfer);
 }
 
-void Handover::admit(const LauncherId& sender) {
-  Arrival& arrival = arrivals_.at(sender);
+void Handover::admit(const Transfer& transfer) {
+  const auto& [sender, tag] = transfer;
+  if (tag != 0 && agreement_.status().phase != LauncherPhase::running) return answer(transfer);
+  Arrival& arrival = arrivals_.at(transfer);
   // The leaver has failed this attempt, so the ranks here will soon give back their memory.
-  const bool gains_room = agreement_.status().phase != LauncherPhase::idle &&
+  const bool gains_room = tag == 0 && agreement_.status().phase != LauncherPhase::idle &&
                           agreement_.plan().has_member(sender.incarnation);
   if (*arrival.file && has_room_for(arrival.total)) {
     arrival.taken = 0;
   } else if (!gains_room) {
     arrival.taken = kRefused;
   }
-  take_bytes(sender, 0, "");
+  take_bytes(transfer, 0, "");
 }
 
 /// The next restore must not fail for the memory that is taken here. It needs less than twice as
 /// much as the launcher holds without these bytes.
 bool Handover::has_room_for(std::uint64_t bytes) const {
   std::uint64_t needed = bytes + 2 * count_bytes(checkpoints_.ledger().bequeath());
-  for (const auto& [sender, arrival] : arrivals_) {
+  for (const auto& [transfer, arrival] : arrivals_) {
     if (arrival.taken < arrival.total) needed += 3 * arrival.total - arrival.taken;
   }
   rlimit file_size{};
@@ -169,8 +252,9 @@ bool Handover::has_room_for(std::uint64_t bytes) const {
   return needed <= available_memory() && bytes <= file_size.rlim_cur;
 }
 
-void Handover::take_bytes(const LauncherId& sender, std::uint64_t offset, std::string_view bytes) {
-  Arrival& arrival = arrivals_.at(sender);
+void Handover::take_bytes(const Transfer& transfer, std::uint64_t offset, std::string_view bytes) {
+  const auto& [sender, tag] = transfer;
+  Arrival& arrival = arrivals_.at(transfer);
   if (agreement_.status().is_well() && checkpoints_.has_confirmed() &&
       !agreement_.plan().has_member(sender.incarnation)) {
     arrival.taken = arrival.total;  // The job has gone on, and has two copies of each piece again.
@@ -182,15 +266,16 @@ void Handover::take_bytes(const LauncherId& sender, std::uint64_t offset, std::s
       for (const Bequest& each : arrival.of_own.damaged) checkpoints_.note_damaged(each);
       checkpoints_.inherit(arrival.bequests);
       for (const Bequest& each : arrival.of_arrived.damaged) checkpoints_.note_damaged(each);
-      agreement_.note_inheritance(sender, checkpoints_.ledger().holdings());
+      if (tag == 0) agreement_.note_inheritance(sender, checkpoints_.ledger().holdings());
     }
   }
   if (arrival.taken == arrival.total || arrival.taken == kRefused) release(arrival);
-  answer(sender);
+  answer(transfer);
 }
 
-void Handover::answer(const LauncherId& sender) {
-  mesh_.send(sender, {kTaken, std::to_string(arrivals_.at(sender).taken)});
+void Handover::answer(const Transfer& transfer) {
+  const auto& [sender, tag] = transfer;
+  mesh_.send(sender, {kTaken, std::to_string(tag), std::to_string(arrivals_.at(transfer).taken)});
 }
 
 void Handover::release(Arrival& arrival) {

@@ -4,9 +4,34 @@
 #include <set>
 
 namespace landfall {
+namespace {
+
+void add(Homes& homes, const Homes& more) {
+  for (const int copy : {0, 1}) {
+    if (more.places[copy] >= 0) homes.places[copy] = more.places[copy];
+  }
+}
+
+}  // namespace
 
 int Ledger::ranks_at(int place) const {
   return places_ == 1 ? layout_.ranks() : layout_.first_rank(place + 1) - layout_.first_rank(place);
+}
+
+int Ledger::place_of(const CheckpointPiece& piece) const {
+  return places_ == 1 ? 0 : layout_.node_of(static_cast<int>(piece.launched_as));
+}
+
+Homes Ledger::home_at(int place, const CheckpointPiece& piece) const {
+  return place == place_of(piece) ? Homes{{place, -1}} : Homes{{-1, place}};
+}
+
+Homes Ledger::homes_of(const CheckpointId& origin, std::int64_t rank) const {
+  Homes homes;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.origin == origin && entry.homes.contains(rank)) add(homes, entry.homes.at(rank));
+  }
+  return homes;
 }
 
 bool Ledger::is_whole(const Entry& entry) const {
@@ -32,6 +57,7 @@ void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
   Entry& entry = entries_[{checkpoint.id, true}];
   entry.origin = checkpoint.origin();
   entry.place = place_;
+  for (const auto& [piece, file] : deposit) entry.homes[piece.rank] = home_at(place_, piece);
   if (note_stored_) note_stored_(checkpoint);
   entry.by_rank[rank] = std::move(deposit);
   if (is_whole(entry) && stored_.id < checkpoint.id) stored_ = checkpoint;
@@ -52,8 +78,9 @@ std::vector<Bequest> Ledger::bequeath() const {
     std::set<std::int64_t> ranks;
     for (const auto& [maker, deposit] : deposits_of(holding.origin)) {
       for (const HeldPiece& held : deposit) {
-        if (ranks.insert(held.piece.rank).second)
-          bequests.push_back({{holding.origin, holding.own_place, maker}, held});
+        if (!ranks.insert(held.piece.rank).second) continue;
+        const Homes homes = homes_of(holding.origin, held.piece.rank);
+        bequests.push_back({{holding.origin, holding.own_place, maker, homes}, held});
       }
     }
   }
@@ -82,6 +109,7 @@ void Ledger::inherit(const std::vector<Bequest>& bequests) {
   for (const Bequest& bequest : bequests) {
     for_each_copy_of(bequest, [&](Entry& entry, HeldPiece& held) {
       if (entry.damaged.erase(held.piece.rank) != 0) held = bequest.held;
+      add(entry.homes[held.piece.rank], bequest.label.homes);
     });
   }
   std::set<std::pair<CheckpointId, std::int64_t>> had;
@@ -97,7 +125,49 @@ void Ledger::inherit(const std::vector<Bequest>& bequests) {
     const Entry empty{label.origin, label.place, {}};
     Entry& entry = entries_.try_emplace({label.origin, false}, empty).first->second;
     entry.by_rank[label.maker].push_back(held);
+    entry.homes[held.piece.rank] = label.homes;
   }
+}
+
+std::map<int, std::vector<Bequest>> Ledger::list_surplus(int own_place) const {
+  std::map<int, std::vector<Bequest>> surplus;
+  for (const auto& [key, entry] : entries_) {
+    if (key.second) continue;
+    for (const auto& [maker, deposit] : entry.by_rank) {
+      for (const HeldPiece& held : deposit) {
+        const Homes& homes = entry.homes.at(held.piece.rank);
+        for (const int place : homes.places) {
+          if (place < 0 || homes.has(own_place)) continue;
+          surplus[place].push_back(
+              {{entry.origin, place, maker, home_at(place, held.piece)}, held});
+        }
+      }
+    }
+  }
+  return surplus;
+}
+
+Deposit Ledger::note_handed_back(int place, const std::vector<Bequest>& bequests) {
+  Deposit removed;
+  for (const auto& [label, held] : bequests) {
+    const Key key{label.origin, false};
+    Entry& entry = entries_.at(key);
+    const std::int64_t rank = held.piece.rank;
+    std::array<int, 2>& owed = entry.homes.at(rank).places;
+    std::ranges::replace(owed, place, -1);
+    if (owed != Homes().places) continue;
+    Deposit& deposit = entry.by_rank.at(label.maker);
+    const auto copy =
+        std::ranges::find(deposit, rank, [](const HeldPiece& each) { return each.piece.rank; });
+    if (copy->file != held.file) continue;  // A sound one has just replaced what was sent.
+    deposit.erase(copy);
+    removed.push_back(held);
+    entry.homes.erase(rank);
+    entry.damaged.erase(rank);
+    if (deposit.empty()) entry.by_rank.erase(label.maker);
+    if (entry.by_rank.empty()) entries_.erase(key);
+  }
+  return removed;
 }
 
 std::vector<Holding> Ledger::holdings() const {
@@ -108,8 +178,7 @@ std::vector<Holding> Ledger::holdings() const {
     std::map<int, std::set<std::int64_t>> ranks_by_place;
     for (const auto& [rank, deposit] : deposits_of(origin)) {
       for (const auto& [piece, file] : deposit) {
-        const int place = places_ == 1 ? 0 : layout_.node_of(static_cast<int>(piece.launched_as));
-        ranks_by_place[place].insert(piece.launched_as);
+        ranks_by_place[place_of(piece)].insert(piece.launched_as);
       }
     }
     Holding& holding = holdings.emplace_back(Holding{origin, own_place, {}});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <set>
@@ -14,12 +15,21 @@ namespace landfall {
 /// What one rank stored for one checkpoint: its own piece, and those that it keeps for others.
 using Deposit = std::vector<HeldPiece>;
 
+/// The places whose copies of a piece a launcher stands in for: the piece's own, and its keeper's.
+/// Either may be -1.
+struct Homes {
+  std::array<int, 2> places{-1, -1};
+
+  bool has(int place) const { return places[0] == place || places[1] == place; }
+};
+
 /// A piece, with what another launcher must know to hold it.
 struct Bequest {
   struct Label {
     CheckpointId origin;
     int place = 0;  ///< As Holding::own_place.
     int maker = 0;  ///< The rank that stored it.
+    Homes homes{};
   };
 
   Label label;
@@ -44,6 +54,10 @@ class Ledger {
   std::vector<Bequest> bequeath() const;
   /// Takes the pieces that it lacks, or whose copy here is damaged.
   void inherit(const std::vector<Bequest>& bequests);
+  /// The inherited pieces that have no home at `own_place`, by the places that they do belong to.
+  std::map<int, std::vector<Bequest>> list_surplus(int own_place) const;
+  /// That place has taken its part of the surplus. Gives up what no other is owed, and returns it.
+  Deposit note_handed_back(int place, const std::vector<Bequest>& bequests);
   /// Does nothing unless it holds that very copy.
   void note_damaged(const Bequest& copy);
 
@@ -61,10 +75,14 @@ class Ledger {
     CheckpointId origin;
     int place = 0;
     std::map<int, Deposit> by_rank;
-    std::set<std::int64_t> damaged{};  ///< By CheckpointPiece::rank.
+    std::set<std::int64_t> damaged{};       ///< By CheckpointPiece::rank.
+    std::map<std::int64_t, Homes> homes{};  ///< By the same.
   };
 
   int ranks_at(int place) const;
+  int place_of(const CheckpointPiece& piece) const;
+  Homes home_at(int place, const CheckpointPiece& piece) const;
+  Homes homes_of(const CheckpointId& origin, std::int64_t rank) const;
   bool is_whole(const Entry& entry) const;
   std::vector<Deposit> remove_if(const auto& is_unwanted);
   void for_each_copy_of(const Bequest& bequest, const auto& visit);

@@ -101,7 +101,7 @@ class Restarter {
         .silence = settings.silence};
     mesh_.emplace(party, agreement_.status().incarnation, *meeting, loop);
     probe_.emplace(agreement_.status().incarnation, settings, *meeting);
-    handover_.emplace(*mesh_, agreement_, checkpoints_);
+    handover_.emplace(*mesh_, agreement_, checkpoints_, settings.silence + kCallingAgain);
     checkpoints_.ledger().on_store([this](const Checkpoint& stored) {
       agreement_.note_stored(stored);
       if (legacy_) legacy_->keep(agreement_.status().trace);
@@ -189,6 +189,7 @@ class Restarter {
     if (probe_) probe_data_network(now);
     if (attempt_) supervise(now);
     agreement_.advance(now);
+    if (handover_) handover_->follow_attempt(now);
     if (attempt_ && mesh_) attempt_->fence.advance(now);
     if (legacy_ && mesh_)
       legacy_->advance(agreement_, *mesh_, attempt_ && attempt_->supervisor.has_started_ranks(),
@@ -203,7 +204,7 @@ class Restarter {
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_)
       announce(mesh_->listeners(), std::exchange(announced_roll_, status->roll) != status->roll);
     if (handover_) handover_->advance();
-    if (mesh_) mesh_->connect(agreement_.wanted(), now);
+    if (mesh_) mesh_->connect(handover_->wanted(), now);
     if (!attempt_ && (phase() == LauncherPhase::running || phase() == LauncherPhase::ending))
       begin_attempt(now);
     if (attempt_ && phase() == LauncherPhase::ending) {
@@ -289,10 +290,10 @@ class Restarter {
                   "it again with that option");
     }
     for (const Badge& outsider : news.outsiders) agreement_.note_outsider(outsider);
+    for (const LauncherId& id : news.reached) handover_->repeat_for(id);
     announce(news.reached, true);
     for (const LauncherId& id : news.reached) {
       if (attempt_) attempt_->line.repeat_for(id);
-      handover_->repeat_for(id);
     }
   }
 
@@ -329,7 +330,7 @@ class Restarter {
     } else if (input.is_checked) {
       agreement_.note_input(input.digest);
       if (agreement_.has_settled_votes() && agreement_.are_old_ranks_gone() &&
-          std::exchange(attempt_->holds_start, false))
+          !(handover_ && handover_->holds_start()) && std::exchange(attempt_->holds_start, false))
         attempt_->line.start();
     }
   }

@@ -440,20 +440,6 @@ TEST(KnownIssues, ACheckpointThatAllSurvivorsStoredHidesTheOneBefore) {
   EXPECT_EQ(plan_attempt({&survivor, &replaced}, 3, 1, {}).lost, later.id);
 }
 
-/// Its ranks then need their own memory beside those pieces.
-TEST(KnownIssues, ASoleHeirBeginsTheNextAttemptWithAllPieces) {
-  Job job(5);
-  for (int rank = 0; rank < 3; ++rank) {
-    if (rank < 2) job.launchers[rank].note_shutdown();
-    job.fail(rank, {.stored = kSaved, .holdings = {{kSaved.id, rank, {rank}}}});
-  }
-  for (int rank = 0; rank < 3; ++rank) shut_down(job, rank);
-  for (int rank = 0; rank < 3; ++rank) job.boot_successor(rank);
-  job.run_for(10s);
-  ASSERT_TRUE(job.launchers[3].has_settled_votes());
-  EXPECT_EQ(job.launchers[3].status().holdings.at(0).places.size(), 3);
-}
-
 /// Ranks 0 and 1 cannot reach each other, and a firewall drops every probe.
 TEST(KnownIssues, ADeadPairThatNoProbeShowsUsesUpRestarts) {
   Job job(1);
