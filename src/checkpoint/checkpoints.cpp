@@ -60,11 +60,13 @@ std::vector<Site> find_sites(const Job& job, const Site& own, bool is_first) {
   return sites;
 }
 
-std::vector<int> find_keepers(const Job& job, const Holder& holder) {
+/// Of second copies, and of third ones.
+std::array<std::vector<int>, 2> find_keepers(const Job& job, const Holder& holder) {
   std::vector<int> node_of(job.size());
   for (int rank = 0; rank < job.size(); ++rank) node_of[rank] = job.node_of(rank);
   const bool is_first = std::ranges::find(node_of, job.node()) == node_of.begin() + job.rank();
-  return choose_keepers(node_of, find_sites(job, find_own_site(holder), is_first));
+  const std::vector<Site> sites = find_sites(job, find_own_site(holder), is_first);
+  return {choose_keepers(node_of, sites), choose_third_keepers(node_of, sites)};
 }
 
 /// The rank's own memory file lasts as long as its checkpoints do, so this does not own it.
@@ -88,10 +90,12 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
       holder_(job, registration),
       launched_as_(job.size()),
       rooms_{Room(memory), Room(memory)} {
-  const std::vector<int> keepers = find_keepers(job, holder_);
-  keeper_ = keepers[job.rank()];
+  const auto [seconds, thirds] = find_keepers(job, holder_);
+  keepers_ = {seconds[job.rank()], thirds[job.rank()]};
+  std::erase(keepers_, -1);
   for (int rank = 0; rank < job.size(); ++rank) {
-    if (keepers[rank] == job.rank()) wards_.push_back(rank);
+    if (seconds[rank] == job.rank() || thirds[rank] == job.rank()) wards_.push_back(rank);
+    if (thirds[rank] == job.rank()) third_wards_.push_back(rank);
   }
   launched_as_[job.rank()] = registration.rank();
   take_maxima(job, launched_as_);
@@ -157,13 +161,16 @@ void Checkpoints::catch_up() {
 std::vector<CheckpointPiece> Checkpoints::announce(std::optional<CheckpointPiece> own,
                                                    const std::vector<int>& wards) {
   const CheckpointPiece mine = own.value_or(CheckpointPiece{});
-  const bool sends = own && keeper_ >= 0;
+  const bool sends = own && !keepers_.empty();
   Counts to(job_.size());
   Counts from(job_.size());
-  if (sends) to[keeper_] = 1;
+  const Counts starts(job_.size());
+  for (const int keeper : keepers_) to[keeper] = sends ? 1 : 0;
   for (const int ward : wards) from[ward] = 1;
   std::vector<CheckpointPiece> theirs(wards.size());
-  exchange([&] { job_.world().alltoallv(std::span(&mine, sends ? 1 : 0), {to}, theirs, {from}); });
+  exchange([&] {
+    job_.world().alltoallv(std::span(&mine, sends ? 1 : 0), {to, starts}, theirs, {from});
+  });
   return theirs;
 }
 
@@ -189,13 +196,15 @@ void Checkpoints::make_room(std::uint64_t step, std::uint64_t own_bytes,
 
 std::vector<HeldPiece> Checkpoints::replicate(std::optional<CheckpointPiece> own,
                                               const std::vector<CheckpointPiece>& theirs) {
-  const std::uint64_t sent = own && keeper_ >= 0 ? own->bytes : 0;
+  const std::uint64_t sent = own && !keepers_.empty() ? own->bytes : 0;
   Counts to(job_.size());
   Counts from(job_.size());
-  if (sent != 0) to[keeper_] = sent;
+  const Counts starts(job_.size());
+  for (const int keeper : keepers_) to[keeper] = sent;
   for (const CheckpointPiece& piece : theirs) from[piece.rank] = piece.bytes;
   exchange([&] {
-    job_.world().alltoallv(spare().own.bytes().first(sent), {to}, spare().kept.bytes(), {from});
+    job_.world().alltoallv(spare().own.bytes().first(sent), {to, starts}, spare().kept.bytes(),
+                           {from});
   });
 
   std::vector<HeldPiece> kept;
@@ -211,7 +220,14 @@ void Checkpoints::commit(Offer checkpoint) {
   for (auto& [piece, file] : checkpoint.pieces) piece.launched_as = launched_as_[piece.rank];
   ++progress_.sequence;
   holder_.store(progress_, checkpoint);
-  if (disk_) disk_->store(progress_.sequence, checkpoint);
+  if (disk_) {
+    // Only one node may stand in for a lost one, or its part would take room twice.
+    Offer parts = checkpoint;
+    std::erase_if(parts.pieces, [&](const HeldPiece& held) {
+      return std::ranges::count(third_wards_, held.piece.rank) > 0;
+    });
+    disk_->store(progress_.sequence, parts);
+  }
   job_.world().barrier();
   if (disk_) disk_->confirm(progress_.sequence);
   holder_.confirm(progress_.sequence);
@@ -235,14 +251,18 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
   std::vector<std::int32_t> is_missing(2 * ranks);
   std::optional<HeldPiece> own = find_intact(*offer, job_.rank(), check_);
   is_missing[job_.rank()] = own ? 0 : 1;
-  std::vector<int> lacking;
   for (const int ward : wards_) {
     const std::optional<HeldPiece> kept =
         may_stay ? find_intact(*offer, ward, check_) : std::nullopt;
-    kept ? rebuilt.pieces.push_back(*kept) : lacking.push_back(ward);
+    if (kept) rebuilt.pieces.push_back(*kept);
     is_missing[ranks + ward] = kept ? 0 : 1;
   }
   take_maxima(job_, is_missing);
+  // A piece that one of its keepers lacks is sent to all of them.
+  std::erase_if(rebuilt.pieces,
+                [&](const HeldPiece& held) { return is_missing[ranks + held.piece.rank] != 0; });
+  std::vector<int> lacking = wards_;
+  std::erase_if(lacking, [&](int ward) { return is_missing[ranks + ward] == 0; });
   if (!fetch_missing(*offer, std::span(is_missing).first(ranks), own)) return restore(arrays);
 
   HeldPiece image = own.value_or(HeldPiece{});

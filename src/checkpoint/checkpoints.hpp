@@ -89,8 +89,9 @@ class Checkpoints {
   const Registration& registration_;
   Holder holder_;
   std::optional<DiskCopies> disk_;
-  int keeper_ = -1;
+  std::vector<int> keepers_;
   std::vector<int> wards_;                 ///< The ranks whose keeper this is.
+  std::vector<int> third_wards_;           ///< Those of them that have another keeper first.
   std::vector<std::int32_t> launched_as_;  ///< As in CheckpointPiece, by rank.
   std::array<Room, 2> rooms_;
   int spare_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 namespace landfall {
 
@@ -93,22 +94,42 @@ std::vector<int> pair_nodes(std::vector<Site> sites) {
   return keeper_of;
 }
 
-}  // namespace
-
-std::vector<int> choose_keepers(const std::vector<int>& node_of, const std::vector<Site>& sites) {
-  const std::size_t nodes = sites.size();
+/// `keeper_of` is by node, and may have -1 for none.
+std::vector<int> pair_ranks(const std::vector<int>& node_of, const std::vector<int>& keeper_of) {
+  const std::size_t nodes = keeper_of.size();
   std::vector<int> keepers(node_of.size(), -1);
-  if (nodes <= 1) return keepers;
-
   std::vector<std::vector<int>> ranks_on(nodes);
   for (std::size_t rank = 0; rank < node_of.size(); ++rank) ranks_on[node_of[rank]].push_back(rank);
-  const std::vector<int> keeper_of = pair_nodes(sites);
   std::vector<std::size_t> taken(nodes);
   for (std::size_t rank = 0; rank < node_of.size(); ++rank) {
     const int other = keeper_of[node_of[rank]];
-    keepers[rank] = ranks_on[other][taken[other]++ % ranks_on[other].size()];
+    if (other >= 0) keepers[rank] = ranks_on[other][taken[other]++ % ranks_on[other].size()];
   }
   return keepers;
+}
+
+}  // namespace
+
+std::vector<int> choose_keepers(const std::vector<int>& node_of, const std::vector<Site>& sites) {
+  return pair_ranks(node_of, sites.size() > 1 ? pair_nodes(sites) : std::vector{-1});
+}
+
+std::vector<int> choose_third_keepers(const std::vector<int>& node_of,
+                                      const std::vector<Site>& sites) {
+  const int nodes = static_cast<int>(sites.size());
+  std::vector<int> third_of(nodes, -1);
+  if (nodes <= 1) return pair_ranks(node_of, third_of);
+  const std::vector<int> keeper_of = pair_nodes(sites);
+  std::set<int> unburdened;
+  for (int node = 0; node < nodes; ++node) {
+    if (sites[node].coordinates == 0) unburdened.insert(node);
+  }
+  for (const int keeper : keeper_of) unburdened.erase(keeper);
+  for (int node = 0; node < nodes && !unburdened.empty(); ++node) {
+    if (sites[node].coordinates != 0 && sites[keeper_of[node]].coordinates != 0)
+      third_of[node] = unburdened.extract(unburdened.begin()).value();
+  }
+  return pair_ranks(node_of, third_of);
 }
 
 }  // namespace landfall

@@ -28,4 +28,9 @@ constexpr int keeper_distance(int nodes) { return std::max(1, (nodes - 1) / 2); 
 /// the memory that this would take. `node_of` is by rank, and `sites` by node.
 std::vector<int> choose_keepers(const std::vector<int>& node_of, const std::vector<Site>& sites);
 
+/// For each rank, the rank that keeps a third copy, or -1. A piece gets one where both others must
+/// lie with coordinators. It goes to a follower that keeps nothing else, and so has the memory.
+std::vector<int> choose_third_keepers(const std::vector<int>& node_of,
+                                      const std::vector<Site>& sites);
+
 }  // namespace landfall

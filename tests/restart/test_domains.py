@@ -28,6 +28,11 @@ class Named(Neighbours):
     SETTING, RACK = "LANDFALL_FAILURE_DOMAIN=rack$((LANDFALL_NODE % 2))", (1, 3)
 
 
+class Lopsided(Neighbours):
+    SETTING = "LANDFALL_FAILURE_DOMAIN=rack$((LANDFALL_NODE == 1))"
+    RACK = (0, 1)  # The coordinators. Node 1 keeps the pieces of all others.
+
+
 class Switches(Neighbours):
     SETTING, RACK = "SLURM_TOPOLOGY_ADDR=top.s$((LANDFALL_NODE % 2)).n$LANDFALL_NODE", (1, 3)
 

@@ -74,14 +74,31 @@ TEST(Coordinators, ShareNoPieceWithDomainsOrSparesEither) {
   }
 }
 
-/// A piece must leave its domain, and only coordinators are outside this one.
-TEST(KnownIssues, DomainsMayPutBothCopiesOnCoordinators) {
-  std::vector<Site> sites(7);
-  for (int node = 0; node < 7; ++node) sites[node].boot = sites[node].launcher = node;
-  for (const int node : {0, 2, 4}) sites[node].coordinates = 1;
-  for (int node = 0; node < 7; ++node) sites[node].domain = node == 0 ? 1 : 2;
-  const std::vector<int> keepers = choose_keepers({0, 1, 2, 3, 4, 5, 6}, sites);
-  EXPECT_EQ(keepers[2], 0);
+/// Every way to put the nodes into three domains.
+TEST(Coordinators, NeverHoldAllCopiesOfAPieceWhateverTheDomains) {
+  for (int places = 7, ways = 2187; places <= 9; ++places, ways *= 3) {
+    const Succession succession = AttemptRules{.places = places}.succession();
+    std::vector<int> nodes(places);
+    std::iota(nodes.begin(), nodes.end(), 0);
+    for (int way = 0; way < ways; ++way) {
+      std::vector<Site> sites(places);
+      for (int node = 0, rest = way; node < places; ++node, rest /= 3) {
+        sites[node].boot = sites[node].launcher = node;
+        sites[node].domain = 1 + rest % 3;
+        sites[node].coordinates = succession.is_standing(node) ? 1 : 0;
+      }
+      const std::vector<int> seconds = choose_keepers(nodes, sites);
+      const std::vector<int> thirds = choose_third_keepers(nodes, sites);
+      for (const int node : nodes) {
+        const int third = thirds[node];
+        ASSERT_EQ(third >= 0, succession.is_standing(node) && succession.is_standing(seconds[node]))
+            << "node " << node << " of " << places << ", way " << way;
+        if (third < 0) continue;
+        ASSERT_FALSE(succession.is_standing(third));
+        ASSERT_EQ(std::ranges::count(seconds, third) + std::ranges::count(thirds, third), 1);
+      }
+    }
+  }
 }
 
 TEST(Coordinators, MayBeSucceededByAnyLauncher) {
