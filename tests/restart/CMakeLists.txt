@@ -215,8 +215,9 @@ add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares
                   MovesWithoutHost
                   LastNodes PausedHosts Sleepers MuteNameServers CutLoops
                   Firewalls)
-add_restart_tests(domains Neighbours Named Switches)
-set_tests_properties(restart.domains.Named restart.domains.Switches PROPERTIES LABELS no-sanitizer)
+add_restart_tests(domains Neighbours Named Lopsided Switches)
+set_tests_properties(restart.domains.Named restart.domains.Lopsided restart.domains.Switches
+                     PROPERTIES LABELS no-sanitizer)
 add_restart_tests(run_ids Sources Outsiders Loops LostLaunchers Reboots)
 add_restart_tests(runs Endings Successors EarlySuccessors LostRuns Beginnings Inputs Shortages
                   Troubles)
@@ -234,9 +235,11 @@ add_restart_tests(returns FinishedJobs LoneSpares Reboots)
 add_restart_tests(traces AllKilled Crashes ScriptsFolders EarlierSuspensions LostHosts)
 add_restart_tests(partings Moves Hangs Farewells Echoes)
 set_tests_properties(restart.partings.Moves PROPERTIES LABELS no-sanitizer)
-add_restart_tests(room BusyHeirs SoleHeirs Survivors DamagedHeirs DamagedLeavers)
+add_restart_tests(room BusyHeirs SoleHeirs Survivors DamagedHeirs DamagedLeavers BurdenedHeirs
+                  BurdenedFollowers)
 set_tests_properties(restart.room.BusyHeirs restart.room.SoleHeirs restart.room.Survivors
                      restart.room.DamagedHeirs restart.room.DamagedLeavers
+                     restart.room.BurdenedHeirs restart.room.BurdenedFollowers
                      PROPERTIES LABELS no-sanitizer)
 add_restart_tests(pace Moves FailedMoves Stalls)
 set_tests_properties(restart.pace.Moves restart.pace.FailedMoves PROPERTIES LABELS no-sanitizer)
