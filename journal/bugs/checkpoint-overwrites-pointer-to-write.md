@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** None in the project. The tester's script passes.
+**Test.** `restart.dropped.Fortran`.

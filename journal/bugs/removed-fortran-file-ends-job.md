@@ -1,6 +1,6 @@
-# A cut Fortran file that `rm` had removed ended the job
+# A cut Fortran file that `rm` has removed ends the job
 
-**Open in part,** for a file that was read before its removal.
+**Open.** A fix was built and undone.
 
 **Found by** an independent tester (a model).
 
@@ -8,14 +8,12 @@
 
 **Cause.** The watch saw only libgfortran's deletions.
 
-**Fix.** After a failure, inotify follows the file. One that is removed before anything has opened or read it has no copy, so its failure is forgotten. `inquire (size=)` and `stat` do not open it.
+**Undone.** inotify followed the file, and its failure was forgotten if it was removed unread. That [confirmed a cut copy which another machine had made](cut-fortran-file-packed-elsewhere-is-confirmed.md).
 
-**What is left.** `wc -c` and `rm` open, read and remove the file. So do `gzip`, and `mv` to another disk, which keep the cut contents as a result. The kernel reports the same for both.
-The attempt still ends then, and the error says how to discard the file.
+**Why it stays.** `wc -c` and `rm` open, read and remove the file. So do `gzip`, and `mv` to another disk, which keep the cut contents as a result. The kernel reports the same for both.
+The attempt ends, and the error says how to discard the file.
 
 **Tried and dropped.** To excuse it once the lost bytes are written again under the same path. Snapshots that are moved away from one path often have equal parts, such as zeros, so a cut one would pass.
 To keep a descriptor of the file would keep its room on the full disk.
 
-**Cost.** One inotify instance in a rank that has had a failed write. Without one, only Fortran's deletion counts. A read on another machine is not seen.
-
-**Test.** `restart.dropped.Fortran`, and the expected failure `known.removed-fortran-file-ends-job`.
+**Test.** The expected failure `known.removed-fortran-file-ends-job`.

@@ -6,8 +6,8 @@
 
 **Cause.** The watch knew a file only by device and inode, so the scratch file's deletion excused the failure.
 
-**Fix.** [It learns of the removal](removed-fortran-file-ends-job.md), and takes no later file for that one.
+**Fix.** It learns of the removal through inotify, and takes no later file for that one.
 
-**Cost.** None beyond that fix's. It needs an inotify instance, and a removal on the same machine.
+**Cost.** One inotify instance in a rank that has had a failed write. It sees only a removal on the same machine.
 
-**Test.** The tester's script passes. `restart.dropped.Fortran` has these steps, but did not fail without the fix.
+**Test.** `restart.dropped.Fortran`, case `packed`. Without the fix it fails on ext4, unless another process takes the inode first.

@@ -10,4 +10,4 @@
 
 **Cost.** See there.
 
-**Test.** `restart.disk_writers.Waits`. No test of the project has a second job here.
+**Test.** `restart.disk_writers.Terminations`.

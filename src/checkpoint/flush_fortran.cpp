@@ -14,11 +14,13 @@
 
 #include "base/clock.hpp"
 #include "base/fd.hpp"
+#include "bootstrap/launcher_link.hpp"
 #include "checkpoint/fortran_units.hpp"
 #include "checkpoint/fortran_writes.hpp"
 #include "checkpoint/null_fault.hpp"
 #include "landfall/error.hpp"
 #include "landfall/landfall.h"
+#include "settings/settings.hpp"
 
 namespace landfall {
 namespace {
@@ -348,6 +350,13 @@ std::optional<std::string> flush_chosen(const Choice& choose) try {
   return first_loss ? first_loss : earlier_loss;
 } catch (const Error& error) {
   return error.what();
+}
+
+/// A program may write before it joins.
+[[gnu::constructor]] void watch_from_start() {
+  if (!environment_value(kRestartsVariable) && !environment_value("LANDFALL_CHECKPOINT_DIR"))
+    return;
+  for (const FortranImage& image : lasting_fortran_images()) watch_writes(image);
 }
 
 }  // namespace

@@ -246,6 +246,12 @@ DestructorsHeldBack::~DestructorsHeldBack() {
   if (first_ != nullptr) ElfObject(image_.object).overwrite(*first_, held_destructor);
 }
 
+std::vector<FortranImage> lasting_fortran_images() {
+  std::vector<FortranImage> images = current_images();
+  std::erase_if(images, std::not_fn(stays_loaded));
+  return images;
+}
+
 void for_each_fortran_image(const std::function<void(const FortranImage&, bool)>& visit) {
   // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it misreads std::promise.
   for (const FortranImage& found : current_images()) {

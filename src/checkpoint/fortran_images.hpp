@@ -41,6 +41,10 @@ struct FortranImage {
 /// `is_ready`, another thread may be loading or unloading it.
 void for_each_fortran_image(const std::function<void(const FortranImage&, bool is_ready)>& visit);
 
+/// Only the copies that cannot be unloaded. A constructor may call this, since it never waits for
+/// the loader.
+std::vector<FortranImage> lasting_fortran_images();
+
 /// While this lasts, a dlclose that has yet to reach the image's destructors waits before them,
 /// since they close the units. The image's constructors must have run.
 class DestructorsHeldBack {

@@ -1,8 +1,10 @@
 #include "checkpoint/fortran_writes.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/inotify.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -44,9 +46,9 @@ struct FailedWrite {
   int error, descriptor;
   std::uint64_t device, inode;
   PathBuffer path;
-  int watch;  ///< -1 if the user has none left.
-  std::atomic<bool> is_removed, may_be_copied;
-  bool is_given_up;  ///< libgfortran has dropped bytes, or nothing can tell.
+  int watch;                     ///< -1 if the user has none left.
+  std::atomic<bool> is_removed;  ///< That excuses nothing: any machine may have made a copy.
+  bool is_given_up;              ///< libgfortran has dropped bytes, or nothing can tell.
   // What has yet to be written.
   off_t offset;
   std::size_t count;
@@ -76,12 +78,6 @@ struct FailedWrite {
     return !is_removed && device == file.st_dev && inode == file.st_ino;
   }
 
-  /// gzip, and mv to another disk, remove a file too, but keep its contents.
-  void note_removal() {
-    is_removed = true;
-    if (watch >= 0 && !may_be_copied) forget();
-  }
-
   void forget() {
     if (watch >= 0) ::inotify_rm_watch(file_events, watch);
     state = State::unused;
@@ -109,8 +105,7 @@ int watch_file(int descriptor) {
     const int fresh = ::inotify_init1(IN_CLOEXEC | IN_NONBLOCK);
     if (fresh >= 0 && !file_events.compare_exchange_strong(none, fresh)) ::close(fresh);
   }
-  return ::inotify_add_watch(file_events, link_to(descriptor).data(),
-                             IN_OPEN | IN_ACCESS | IN_DELETE_SELF);
+  return ::inotify_add_watch(file_events, link_to(descriptor).data(), IN_DELETE_SELF);
 }
 
 void read_file_events() {
@@ -119,24 +114,31 @@ void read_file_events() {
   // Those of a file have no name behind them.
   for (inotify_event event{}; is_any_watched && ::read(file_events, &event, sizeof event) > 0;) {
     for_each_failure([watch = event.wd, mask = event.mask](FailedWrite& each) {
-      if (watch != each.watch && mask != IN_Q_OVERFLOW) return;
-      if ((mask & (IN_OPEN | IN_ACCESS | IN_Q_OVERFLOW)) != 0) each.may_be_copied = true;
-      if ((mask & IN_DELETE_SELF) != 0) each.note_removal();
+      if (watch == each.watch && (mask & IN_DELETE_SELF) != 0) each.is_removed = true;
     });
   }
   // That event waits for the last descriptor, and a CLOSE whose flush fails leaves its own open.
   for_each_failure([](FailedWrite& each) {
     if (struct stat file{};
         ::fstat(each.descriptor, &file) == 0 && each.is_of(file) && file.st_nlink == 0)
-      each.note_removal();
+      each.is_removed = true;
   });
 }
 
 void note_failure(FailedWrites& failures, int descriptor, Bytes bytes, int error) {
+  if (error == EINTR || error == EBADF || error == EFAULT || descriptor == STDERR_FILENO) return;
+  const auto note_without_file = [&] {
+    if (&failures == &of_libgfortran) has_more = true;
+  };
+  // fstat would ask the file's server, which may fail that too.
+  struct statx cached {};
+  if (::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+              STATX_TYPE | STATX_NLINK | STATX_INO, &cached) != 0)
+    return note_without_file();
+  if (!S_ISREG(cached.stx_mode) || cached.stx_nlink == 0) return;
   struct stat file {};
-  if (error == EINTR || error == EBADF || error == EFAULT || descriptor == STDERR_FILENO ||
-      ::fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode) || file.st_nlink == 0)
-    return;
+  file.st_dev = makedev(cached.stx_dev_major, cached.stx_dev_minor);
+  file.st_ino = cached.stx_ino;
   read_file_events();
   const off_t at = ::lseek(descriptor, 0, SEEK_CUR);
   for (FailedWrite& each : failures) {
@@ -159,12 +161,12 @@ void note_failure(FailedWrites& failures, int descriptor, Bytes bytes, int error
     each.device = file.st_dev;
     each.inode = file.st_ino;
     each.path = path_of(descriptor);
-    each.is_removed = each.may_be_copied = each.is_given_up = false;
+    each.is_removed = each.is_given_up = false;
     each.watch = watch_file(descriptor);
     each.state = FailedWrite::State::filled;
     return;
   }
-  if (&failures == &of_libgfortran) has_more = true;
+  note_without_file();
 }
 
 void note_success(FailedWrites& failures, int descriptor, Bytes bytes) {
@@ -247,9 +249,8 @@ std::optional<std::string> take_failed_write(std::span<const WrittenUnit> units)
                            std::generic_category().message(each.error));
         if (each.is_removed) {
           *loss +=
-              ". It may have been read before its removal, so a copy may be cut. To discard such a "
-              "file, "
-              "close it with status=\"delete\"";
+              ". It is removed, but a copy may be cut too. To discard such a file, close it "
+              "with status=\"delete\"";
         }
       }
       each.forget();

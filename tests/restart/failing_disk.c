@@ -13,6 +13,7 @@
    unreadable[_once]          Reads of pieces fail.
    unsyncable_records         Syncs of a folder that has a record fail.
    slow_records               They take 4 s.
+   slow_syncs                 Every sync takes 0.1 s.
    cached                     No listing shows a record or node 1's part.
    stale_on_N                 Syncs fail with ESTALE.
    read_only_on_N             No file can be made.
@@ -128,6 +129,7 @@ int remove(const char* path) {
 
 int fsync(int fd) {
   if (is_on_this_node("stale")) return fail_with(ESTALE);
+  if (is("slow_syncs")) usleep(100000);
   if (is("slow_records") && faccessat(fd, "record", F_OK, 0) == 0) sleep(4);
   if (is("unsyncable_records") && faccessat(fd, "record", F_OK, 0) == 0) return fail_with(EIO);
   return fails("unsyncable", EIO) ? -1 : (int)syscall(SYS_fsync, fd);

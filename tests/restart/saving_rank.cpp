@@ -283,6 +283,19 @@ void run_helper(const std::string& name, const std::string& step) {
   if (!step.empty()) State(helper).save(std::stoi(step));
 }
 
+/// A second Job begins to use the disk, and only then does the first leave.
+void outlast(landfall::Job& first) {
+  landfall::Job second;
+  second.set_name("second");
+  State state(second);
+  state.restore();
+  first.leave();
+  state.say("outlasts");
+  while (!std::filesystem::exists("go")) ::usleep(10'000);
+  state.save(2);
+  for (;;) ::pause();
+}
+
 void take_output_step(const std::string& action, const std::string& value) {
   if (action == "die_in_flush") {
     buffer_for_a_fatal_flush();
@@ -333,6 +346,8 @@ void take_disk_step(landfall::Job& job, const State& state, const std::string& a
     });
   } else if (action == "exit_in_order") {
     std::exit(value.empty() ? 0 : std::stoi(value));
+  } else if (action == "outlast") {
+    outlast(job);
   } else if (action == "block_sigterm") {
     ::sigprocmask(SIG_BLOCK, &sigterm, nullptr);
   } else if (action == "await_sigterm") {
@@ -353,6 +368,10 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     state.save(std::stoi(value));
   } else if (action == "save_until") {
     for (int step = 1; !any_rank_sees(job, value); ::usleep(50'000)) state.save(step++);
+  } else if (action == "save_on_thread") {
+    std::thread([&] {
+      for (int step = 1;; ++step) state.save(step);
+    }).join();
   } else if (action == "save_if_file") {
     if (std::filesystem::exists(value)) state.save(1);
   } else if (action == "save_rank") {

@@ -1,5 +1,6 @@
 """That the last checkpoint reaches the disk, and that every node can use the folder."""
 
+import re
 import signal
 import subprocess
 
@@ -134,6 +135,33 @@ class Waits(FailingDiskTest):
         self.succeeds(job)
         self.kill_everything()
         self.assertEqual(self.listing()[0], (4, "whole"))
+
+
+class Terminations(FailingDiskTest):
+    def start_alone(self, *steps):
+        return self.start(SAVER, *steps, env={"LANDFALL_CHECKPOINT_DIR": str(self.dir),
+                                              "LANDFALL_JOB": "sea", "LANDFALL_GRACE": "300s"})
+
+    def assert_sigterm_keeps_the_last(self, job):
+        job.await_text("saved 2")
+        job.process.terminate()
+        self.assertEqual(job.process.wait(200), -signal.SIGTERM)
+        self.kill_everything()  # As srun does.
+        job.finish()
+        last = int(re.findall(r"saved (\d+)", job.text)[-1])
+        self.assertIn((last, "whole"), self.listing())
+
+    def test_a_second_job_keeps_its_checkpoint_once_the_first_has_left(self):
+        job = self.start_alone("restore", "outlast")
+        job.await_text("outlasts")
+        self.touch("slow_syncs", "go")
+        self.assert_sigterm_keeps_the_last(job)
+
+    def test_a_model_on_a_thread_ends_with_its_checkpoint_on_disk(self):
+        self.touch("slow_syncs")
+        job = self.start_alone("save_on_thread")
+        self.assert_sigterm_keeps_the_last(job)
+        self.assertNotIn("starting another", job.text)
 
 
 class Sharing(FailingDiskTest):

@@ -25,7 +25,8 @@ class Fortran(DroppingTest):
     def test_what_libgfortran_could_not_write_ends_the_attempt(self):
         for linking, how in (("shared", "open"), ("shared", "closed"), ("shared", "within"),
                              ("shared", "renamed"), ("shared", "stray"), ("shared", "strays"),
-                             ("shared", "packed"),
+                             ("shared", "packed"), ("shared", "removed"),
+                             ("shared", "fstat"), ("static", "fstat"),
                              ("static", "open"), ("static", "within")):
             with self.subTest(linking=linking, how=how):
                 (self.folder / "series").unlink(missing_ok=True)
@@ -44,8 +45,15 @@ class Fortran(DroppingTest):
     def test_unless_the_file_was_deleted(self):
         self.assertNotIn("restart 1", self.run_rank("shared_dropping_rank", "deleted"))
 
-    def test_unless_another_program_has_removed_it_unread(self):
-        self.assertNotIn("restart 1", self.run_rank("shared_dropping_rank", "removed"))
+    def test_a_loss_before_the_join_fails_the_first_checkpoint(self):
+        for linking in "shared", "static":
+            with self.subTest(linking):
+                (self.folder / "series").unlink(missing_ok=True)
+                self.assertIn("series: an earlier write has failed",
+                              self.run_rank(f"{linking}_dropping_rank", "early"))
+
+    def test_the_watch_leaves_the_programs_pointer_to_write_alone(self):
+        self.assertIn("the pointer is null", self.run_rank("static_dropping_rank", "pointer"))
 
 
 class Unloading(DroppingTest):

@@ -68,6 +68,16 @@ class SshfsOfAColleague(SshfsTest):
 
 
 class Sshfs(SshfsTest):
+    def test_the_users_files_keep_their_dates(self):
+        self.dir.mkdir()
+        own = self.dir / "input.nc"
+        own.touch()
+        os.utime(own, (10 ** 9, 10 ** 9))
+        self.dir = self.machines[0]
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        self.assertEqual(self.listing(), [(1, "whole")])
+        self.assertEqual(own.stat().st_mtime, 10 ** 9)
+
     def test_runs_take_turns_on_two_machines(self):
         for step in range(1, 5):
             self.dir = self.machines[step % 2]

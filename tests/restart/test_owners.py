@@ -202,6 +202,9 @@ class Members(DiskTest):
         self.run_saver("--nodes 2", "save=1 unfinished")
         self.dir, = self.dir.glob("sea/checkpoint-*")
         self.assert_refuses("is one checkpoint")
+        (self.folder / "latest").symlink_to(self.dir)
+        self.dir = self.folder / "latest"
+        self.assert_refuses("is one checkpoint")
 
     def test_a_lock_that_any_reader_can_take_keeps_no_job_out(self):
         self.run_saver("--nodes 2 --max-restarts 1", "save=1 unfinished")

@@ -35,6 +35,13 @@ void sync_upwards(Storage& storage, Path folder) {
   }
 }
 
+bool holds_record(Storage& storage, const Path& folder) try {
+  read_record(storage, folder / kRecordFile);
+  return true;
+} catch (const DiskError&) {
+  return false;  // A job or a user's file may have that name.
+}
+
 }  // namespace
 
 std::uint64_t Tenancy::newest_number() const {
@@ -204,6 +211,9 @@ void Tenancy::check_neighbours() const {
     throw Refusal(
         fmt::format("{} is one checkpoint. Give the folder that its job was given, such as {}",
                     given.string(), given.parent_path().parent_path().string()));
+  }
+  if (holds_record(folder_.storage(), given)) {
+    throw Refusal(given.string() + " is one checkpoint. Give the folder that its job was given");
   }
   if (const Folder above = Folder::at(folder_.storage(), given); above.is_used()) {
     throw Refusal(fmt::format("{} is the own folder of {}. Give the one above it, {}",
