@@ -7,9 +7,11 @@
 **How it shows.** A machine is cut off while its rank writes the results of a first job. The others fail to form a second, and restart on a spare. The old rank writes on.
 
 **Why it stays.** Take a second run that has only the first job, and the same cut. Its other launchers never restart, so the cut-off rank's memory holds the only copy of the results.
-The cut-off launcher sees the same in both runs, for as long as the cut lasts. It must end its rank in the first, and must not in the second.
-To pause the rank and let it go on later would only make its write later. To forbid the restart would leave every machine that is lost between two jobs unreplaced.
-The others cannot tell a cut-off machine from a dead one either. So no protocol keeps all three: a dead machine is replaced, the only results survive a cut, and no old rank writes.
+Unless it is told whether another job follows, the cut-off launcher sees the same in both runs, for as long as the cut lasts. So it cannot kill its rank.
+To forbid the restart would leave every machine that is lost between two jobs unreplaced, since the others cannot tell a cut-off machine from a dead one.
+
+That does not show that no fix is possible. The launcher could pause the rank, and kill or resume it once it hears the others, as it does with a folder.
+On a lasting cut, the only results would then wait without end. That has not been built.
 
 A filter, as in `./model | sort`, is spared for the same reason. The first version killed it once its program had exited, as a tester (a model) found by reading.
 

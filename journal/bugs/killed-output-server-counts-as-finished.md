@@ -14,6 +14,6 @@ To let the launcher confirm earlier jobs in the background, since the next job m
 
 **What is left** is [a death that no launcher of Landfall sees](unseen-server-death-counts-as-finished.md).
 
-**Cost.** Such a job stays unfinished until its script has ended or gone on to another job, and so for good if the script fails. A job's first use of the disk waits for an answer from the launcher, up to `--silence`.
+**Cost.** Such a job stays unfinished until its script has ended or gone on to another job, and so for good if the script fails [without asking](member-with-output-server-never-counts-as-finished.md). A job's first use of the disk waits for an answer from the launcher, up to `--silence`.
 
 **Test.** `restart.exits.Servers`.

@@ -6,8 +6,8 @@
 
 **Cause.** A rank confirmed its run at exit, when its output had reached only the deputy.
 
-**Fix.** It first waits until the command has written that, as at a checkpoint, and confirms nothing if it is lost. That does not cover what a filter writes after the program has exited.
+**Fix.** It first waits until the command has written that, as at a checkpoint, and confirms nothing if it is lost. What a filter writes after that [is up to the launcher](lost-last-output-behind-filter-counts-as-finished.md).
 
 **Cost.** With a folder, a rank's exit takes a round trip to the command, and waits while that is suspended.
 
-**Test.** `restart.deputies.Receipts`, and `known.lost-last-output-counts-as-finished` for what is left.
+**Test.** `restart.deputies.Receipts`.

@@ -128,13 +128,15 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
 bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
   if (is_message(request, kJobFormsRequest, 1)) {
     if (!outcome_.is_in_a_job(rank)) note_process(rank, sender);  // Not a helper's process.
-    outcome_.programs().note_job(sender);
+    outcome_.programs().note_job(sender, rank);
     outcome_.note_gather(rank);
   } else if (is_message(request, kJobJoinedRequest, 3)) {
     outcome_.note_join(rank, Outcome::Witness::job);
     have_halted_.erase(rank);
+    if (request[2].empty()) outcome_.note_partial_job(rank, false);
   } else if (is_message(request, kJobLeftRequest, 2)) {
     outcome_.note_leave(rank, Outcome::Witness::job);
+    if (request[2].empty()) outcome_.note_partial_job(rank, true);
   } else {
     return false;
   }
@@ -201,7 +203,7 @@ void GatherService::enter_mpi(int rank, Time now) {
   if (std::ssize(entering_mpi_) < launch_.end_rank() - launch_.first_rank()) return;
   entering_mpi_.clear();
   deadline_ = kNever;
-  awaits_first_fence_ = true;
+  awaits_first_fence_ = has_new_mpi_programs_ = true;
 }
 
 void GatherService::enter_fence(const Fd& data, Time now) {

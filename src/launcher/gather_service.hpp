@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/fd.hpp"
 #include "base/time.hpp"
@@ -55,6 +56,8 @@ class GatherService {
   pid_t joined_process(int rank) const;
   /// Whether any of those still runs.
   bool has_live_program() const;
+  /// Returns whether all ranks have called MPI_Init since this last said so.
+  bool take_new_mpi_programs() { return std::exchange(has_new_mpi_programs_, false); }
 
  private:
   void handle(const Fields& request, pid_t sender, Fd attached, Time now);
@@ -88,6 +91,7 @@ class GatherService {
   std::set<int> have_halted_;
   bool is_in_fence_ = false;
   bool awaits_first_fence_ = false;
+  bool has_new_mpi_programs_ = false;
   std::map<int, pid_t> joined_;
   std::optional<std::string> closed_;
   std::optional<int> culprit_;

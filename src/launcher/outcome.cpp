@@ -44,10 +44,12 @@ void Outcome::note_gather(int rank) {
   voting_.erase(rank);
   in_later_mpi_.erase(rank);
   have_formed_since_asking_.insert(rank);
+  courses_[rank].at_last_job = courses_[rank].program;
 }
 
 void Outcome::note_next_program(int rank) {
   program_ends_.erase(rank);
+  programs_.trust_filters(rank);
   end_themselves_.erase(rank);
 }
 
@@ -67,6 +69,8 @@ void Outcome::note_last_vote(int rank) {
 
 void Outcome::note_mpi_init(int rank, bool is_later_program) {
   in_mpi_.insert(rank);
+  ++courses_[rank].program;
+  programs_.trust_filters(rank);
   if (is_later_program) in_later_mpi_.insert(rank);
 }
 
@@ -74,6 +78,7 @@ void Outcome::note_mpi_finalize(int rank) {
   in_later_mpi_.erase(rank);
   if (in_mpi_.erase(rank) != 0) have_finalized_since_asking_.insert(rank);
   left_within_mpi_.erase(rank);
+  courses_[rank].finalized = courses_[rank].program;
 }
 
 void Outcome::note_leave(int rank, Witness witness) {
@@ -82,6 +87,50 @@ void Outcome::note_leave(int rank, Witness witness) {
   if (is_in_mpi(rank)) left_within_mpi_.insert(rank);
   ++tallies_[{rank, witness}].leaves;
   if (!is_in_a_job(rank)) have_left_.insert(rank);
+}
+
+void Outcome::note_partial_job(int rank, bool has_left) {
+  Course& course = courses_[rank];
+  if (!has_left) ++course.partial_jobs;
+  const auto end = may_rerun_ ? PartialJob::left_and_may_rerun : PartialJob::left;
+  partial_job_ = std::max(partial_job_, PartialJob{course.program, course.partial_jobs,
+                                                   has_left ? end : PartialJob::joined});
+}
+
+void Outcome::note_partial_job(const PartialJob& job) {
+  if (job <= partial_job_) return;
+  partial_job_ = announced_job_ = job;
+  if (!has_joined_a_job()) may_rerun_ = job.stage == PartialJob::left_and_may_rerun;
+}
+
+std::vector<Fields> Outcome::take_news(int ranks) {
+  std::vector<Fields> news;
+  const auto [program, number, stage] = partial_job_;
+  if (std::exchange(announced_job_, partial_job_) != partial_job_) {
+    news.push_back({message::kPartialJob, std::to_string(program), std::to_string(number),
+                    std::to_string(stage)});
+  }
+  std::erase_if(finishers_, [&](const auto& each) {
+    if (each.first > partial_job_.program || std::ssize(each.second) < ranks) return false;
+    news.push_back({message::kAllFinished, std::to_string(each.first)});
+    return true;
+  });
+  return news;
+}
+
+disk::FinishedMarks Outcome::take_marks(std::uint64_t program) {
+  return std::exchange(finishers_marks_[program], {});
+}
+
+bool Outcome::has_served(int rank) const {
+  if (partial_job_.stage == PartialJob::joined || have_reported_.contains(rank)) return false;
+  const Course& course = courses_.at(rank);
+  return course.at_last_job < partial_job_.program && course.finalized >= partial_job_.program;
+}
+
+bool Outcome::is_in_mpi_beside_jobs(int rank) const {
+  return is_in_later_mpi(rank) ||
+         (in_mpi_.contains(rank) && partial_job_.number > 0 && !courses_.at(rank).at_last_job);
 }
 
 void Outcome::note_exit(int rank, int status) {
@@ -104,6 +153,7 @@ void Outcome::note_exit(int rank, int status) {
     return;
   }
   has_bad_exit_ = true;
+  programs_.doubt_filters(rank);
   // A shutdown may reach the rank before its launcher.
   was_a_rank_killed_ |= !failed() && (is_crash(code) || code == kSignalStatus + SIGTERM ||
                                       code == kSignalStatus + SIGHUP);
@@ -185,23 +235,38 @@ RunEnd Outcome::end(int ranks, bool is_on_trial) const {
       program_ends_, [](const auto& each) { return each.second == RunEnd::stopped; });
   // One that has died after its last vote counts as having left. If that vote has failed, the
   // other ranks say so, here or to their own launchers.
-  const bool have_left = all_ranks_have_left(ranks - static_cast<int>(voting_.size()));
+  const auto others = std::ranges::count_if(courses_, [&](const auto& each) {
+    return voting_.contains(each.first) || (!has_left(each.first) && has_served(each.first));
+  });
+  const bool have_left = all_ranks_have_left(ranks - static_cast<int>(others));
+  const auto is_later = [&](int rank) { return is_in_later_mpi(rank); };
   // A shutdown signals the ranks too, which may have stopped before the launcher could tell them.
   return judge_end({.have_left = have_left,
                     .is_marked_unfinished = is_marked,
                     .was_told_to_end = was_a_job_cut_short_ || !told_to_end_.empty() ||
                                        (is_marked && interrupt_ != 0),
                     .has_failed = failed(),
-                    .is_in_mpi = in_mpi_ != in_later_mpi_,
+                    .is_in_mpi = !std::ranges::all_of(in_mpi_, is_later),
                     .may_rerun = may_rerun_ && was_a_rank_killed_,
                     .is_on_trial = is_on_trial});
 }
 
 std::optional<bool> Outcome::ask_whether_finished(int rank, pid_t program) {
+  const std::optional<bool> answer = judge_program(rank, program);
+  if (!answer.value_or(false)) return answer;
+  programs_.trust_filters(rank);
+  if (const std::uint64_t number = courses_[rank].program; number > 0) {
+    finishers_[number].insert(rank);
+    disk::add_marks(finishers_marks_[number], programs_.marks_left_to_launcher(program));
+  }
+  return true;
+}
+
+std::optional<bool> Outcome::judge_program(int rank, pid_t program) {
   const bool has_finalized = have_finalized_since_asking_.erase(rank) != 0;
   if (have_formed_since_asking_.erase(rank) == 0) {
     if (interrupt_ != 0 || failed()) return false;
-    return has_finalized ? std::optional(true) : std::nullopt;
+    return has_finalized ? std::optional(!programs_.has_mpi_program_failed(rank)) : std::nullopt;
   }
   programs_.look();
   const auto found = program_ends_.find(rank);

@@ -9,6 +9,7 @@
 #include "checkpoint/run_end.hpp"
 #include "launcher/layout.hpp"
 #include "launcher/programs.hpp"
+#include "launcher/rendezvous/rendezvous.hpp"
 
 namespace landfall {
 
@@ -22,6 +23,7 @@ class Outcome {
 
   explicit Outcome(const JobLayout& layout) : layout_(layout) {}
 
+  void note_start(int rank) { courses_[rank] = {}; }
   void note_gather(int rank);
   void note_join(int rank, Witness witness) { ++tallies_[{rank, witness}].joins; }
   /// Another process of the rank forms a Job.
@@ -32,6 +34,14 @@ class Outcome {
   /// The rank's job has failed.
   void note_halt(int rank) { voting_.erase(rank); }
   void note_leave(int rank, Witness witness);
+  /// The rank has joined or left a Job that lacks some ranks of the run.
+  void note_partial_job(int rank, bool has_left);
+  /// The same, from any launcher.
+  void note_partial_job(const PartialJob& job);
+  /// What the other launchers have yet to be told about those, by one with this many ranks.
+  std::vector<Fields> take_news(int ranks);
+  /// What is left to confirm of an MPI program that has finished on all ranks of the run.
+  disk::FinishedMarks take_marks(std::uint64_t program);
   Programs& programs() { return programs_; }
   /// A rank ended by itself, with this wait status.
   void note_exit(int rank, int status);
@@ -75,7 +85,7 @@ class Outcome {
   /// How the run has ended for this many ranks. `is_on_trial` is as in EndFacts.
   RunEnd end(int ranks, bool is_on_trial = false) const;
   /// Whether every Job of the rank's last `program` has run to its end, and it has exited with 0.
-  /// If none has formed since the last question, MPI_Finalize counts, as an output server's does.
+  /// If none has formed since the last question, MPI_Finalize counts unless a failure is known.
   std::optional<bool> ask_whether_finished(int rank, pid_t program);
   /// Whether a rank waits in leave for the disk, and so makes no step.
   bool is_a_rank_leaving() const { return !leaving_.empty(); }
@@ -106,7 +116,11 @@ class Outcome {
     return in_mpi_.contains(rank) && !end_themselves_.contains(rank);
   }
   /// Whether that is in such a later program, which has formed no Job.
-  bool is_in_later_mpi(int rank) const { return in_later_mpi_.contains(rank); }
+  bool is_in_later_mpi(int rank) const {
+    return in_later_mpi_.contains(rank) || (in_mpi_.contains(rank) && has_served(rank));
+  }
+  /// The same, or in a program that has left the rank out of its Job.
+  bool is_in_mpi_beside_jobs(int rank) const;
   /// Whether a rank here has seen its job fail. The others then do at about the same time.
   bool has_report() const { return !have_reported_.empty(); }
   bool failed() const { return !cause_.empty(); }
@@ -129,6 +143,17 @@ class Outcome {
     bool was_outlived = false;  ///< A checkpoint has been confirmed since.
   };
 
+  /// A rank's MPI programs count from 1, alike on all ranks.
+  struct Course {
+    std::uint64_t program = 0;
+    std::uint64_t finalized = 0;
+    std::optional<std::uint64_t> at_last_job;  ///< What `program` was then.
+    std::uint64_t partial_jobs = 0;
+  };
+
+  /// Whether the rank was outside the last partial job, which has left, and has finalized its MPI.
+  bool has_served(int rank) const;
+  std::optional<bool> judge_program(int rank, pid_t program);
   Tally tally(int rank, Witness witness) const;
   int count_jobs(int rank) const;
 
@@ -158,6 +183,12 @@ class Outcome {
   bool was_a_job_cut_short_ = false;
   bool may_rerun_ = false;
   Programs programs_;
+  std::map<int, Course> courses_;  ///< By rank.
+  PartialJob partial_job_;
+  PartialJob announced_job_;
+  // By MPI program, the ranks that have been told that it has finished, and their marks.
+  std::map<std::uint64_t, std::set<int>> finishers_;
+  std::map<std::uint64_t, disk::FinishedMarks> finishers_marks_;
   std::set<int> in_mpi_;
   std::set<int> in_later_mpi_;
   std::set<int> left_within_mpi_;

@@ -37,6 +37,16 @@ std::set<std::string> find_pipes(pid_t pid, mode_t access) {
   return pipes;
 }
 
+bool has_other_pipe(pid_t pid, pid_t ancestor, int fd) {
+  const auto pipe_of = [&](pid_t each) -> ino_t {
+    struct stat status {};
+    const std::string link = fmt::format("/proc/{}/fd/{}", each, fd);
+    return ::stat(link.c_str(), &status) == 0 && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
+  };
+  const ino_t own = pipe_of(pid);
+  return own != 0 && own != pipe_of(ancestor);
+}
+
 }  // namespace
 
 std::optional<Process> find_process(pid_t pid) {
@@ -54,14 +64,10 @@ std::optional<Process> find_process(pid_t pid) {
 bool is_stopped(pid_t pid) { return find_process(pid).value_or(Process{}).stopped; }
 
 bool is_filter(const Process& process) {
-  const auto pipe_of = [](pid_t pid) -> ino_t {
-    struct stat status {};
-    const std::string input = "/proc/" + std::to_string(pid) + "/fd/0";
-    return ::stat(input.c_str(), &status) == 0 && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
-  };
-  const ino_t own = pipe_of(process.pid);
-  return own != 0 && own != pipe_of(process.parent);
+  return has_other_pipe(process.pid, process.parent, STDIN_FILENO);
 }
+
+bool writes_to_filter(pid_t pid) { return has_other_pipe(pid, ::getpid(), STDOUT_FILENO); }
 
 bool reads_from(pid_t reader, pid_t writer) {
   const auto written = find_pipes(writer, S_IWUSR);

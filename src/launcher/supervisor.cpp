@@ -79,7 +79,9 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
   return outcome_.exit_status();
 }
 
-bool Supervisor::is_over() const { return hung_up_ && leftovers_ && leftovers_->are_gone(); }
+bool Supervisor::is_over() const {
+  return hung_up_ && leftovers_ && leftovers_->are_gone() && confirmations_.empty();
+}
 
 bool Supervisor::is_suspended() const {
   // Ctrl-Z stops the launcher and its ranks, but not this process.
@@ -134,6 +136,9 @@ void Supervisor::advance(Time now) {
   reap(now);
   gather_.advance(now);
   serve_pmi();
+  if (gather_.take_new_mpi_programs()) watch_mpi_programs();
+  std::erase_if(confirmations_,
+                [](const auto& each) { return each.wait_for(0s) != std::future_status::timeout; });
   kill_aborting_ranks(now);
   if (!hung_up_) talk(now);
   if (!ranks_are_gone()) return;
@@ -152,6 +157,8 @@ bool Supervisor::has_lasting_work() const {
 }
 
 void Supervisor::talk(Time now) {
+  for (const Fields& news : outcome_.take_news(launch_.end_rank() - launch_.first_rank()))
+    rendezvous_.send(news);
   for (const Fields& message : rendezvous_.advance(now)) handle(message);
   const bool awaits_output = ranks_are_gone() && !outcome_.failed() && awaits_last_output(now);
   if (leftovers_ && now >= end_of_grace_) {
@@ -179,6 +186,7 @@ bool Supervisor::awaits_last_output(Time now) {
   const OutputReceipt::State state = last_output_.advance();
   if (state == OutputReceipt::State::written) return false;
   if (state == OutputReceipt::State::lost || (leftovers_ && now >= end_of_grace_)) {
+    outcome_.programs().note_lost_output();
     outcome_.note_error(fmt::format("the last output of node {} has not reached `landfall run`",
                                     launch_.layout.node_of(launch_.first_rank())));
     return false;
@@ -229,12 +237,17 @@ void Supervisor::handle(const Fields& message) {
     gather_.close(message[1], parse_count(message[2], 0, launch_.layout.nodes() - 1));
   } else if (is_message(message, message::kFailed, 1)) {
     outcome_.note_error(message[1]);
+  } else if (is_message(message, message::kPartialJob, 3)) {
+    outcome_.note_partial_job(PartialJob::from(message));
+  } else if (is_message(message, message::kAllFinished, 1)) {
+    confirmations_.push_back(std::async(disk::confirm, outcome_.take_marks(std::stoull(message[1])),
+                                        disk::patience_of(settings_), nullptr));
   }
 }
 
 void Supervisor::start_ranks(const std::string& route, const std::string& tag) {
   started_ = true;
-  next_look_ = clock_now() + kLookInterval;
+  next_look_ = next_mpi_look_ = clock_now() + kLookInterval;
   try {
     int rank = launch_.first_rank();
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
@@ -244,7 +257,10 @@ void Supervisor::start_ranks(const std::string& route, const std::string& tag) {
         launch_, tag, LauncherLink{inheritance.socket, inheritance.board}, spawner_.mpi_files());
     pmi_->watch_with(sockets_.get());
     spawned_ = spawner_.start_ranks(launch_, inheritance);
-    for (const pid_t pid : spawned_.pids) running_[pid] = {rank++};
+    for (const pid_t pid : spawned_.pids) {
+      outcome_.note_start(rank);
+      running_[pid] = {rank++};
+    }
   } catch (const Error& error) {
     end_descendants();
     fail_to_start(error);
@@ -258,6 +274,15 @@ void Supervisor::serve_pmi() try {
   if (pmi_) pmi_->advance();
 } catch (const Error& error) {
   fail_to_start(error);
+}
+
+void Supervisor::watch_mpi_programs() {
+  if (!pmi_) return;
+  const ProcessTable table;
+  const auto callers = find_callers(pmi_->ports());
+  for (const auto& [pid, rank] : running_)
+    outcome_.programs().watch_mpi_program(rank.number,
+                                          find_mpi_program(table.family(pid), callers));
 }
 
 /// MPI_Abort leaves that to the launcher.
@@ -456,8 +481,9 @@ void Supervisor::begin_ending_mpi(Time now) {
 /// command. Filters hold output that a restart does not repeat, and end when their input does.
 std::vector<pid_t> Supervisor::find_program(pid_t pid, const Rank& rank,
                                             const ProcessTable& table) const {
-  const pid_t joined =
-      outcome_.is_in_later_mpi(rank.number) ? 0 : gather_.joined_process(rank.number);
+  const pid_t joined = pmi_ && outcome_.is_in_mpi_beside_jobs(rank.number)
+                           ? find_mpi_program(table.family(pid), find_callers(pmi_->ports()))
+                           : gather_.joined_process(rank.number);
   const pid_t program = table.is_in_family(pid, joined) ? joined : pid;
   std::vector<pid_t> found;
   for (const Process& each : table.family(pid)) {

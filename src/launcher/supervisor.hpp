@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 
 #include "bootstrap/output_receipt.hpp"
@@ -87,6 +88,7 @@ class Supervisor {
   void handle(const Fields& message);
   void start_ranks(const std::string& route, const std::string& tag);
   void serve_pmi();
+  void watch_mpi_programs();
   void kill_aborting_ranks(Time now);
   void fail_to_start(const Error& error);
   void pass_on(const ReceivedSignal& signal) const;
@@ -126,6 +128,7 @@ class Supervisor {
   std::optional<Leftovers> leftovers_;  ///< Once the ranks are gone.
   OutputReceipt recent_output_;
   OutputReceipt last_output_;
+  std::vector<std::future<bool>> confirmations_;  ///< Of marks, under way.
   std::uint32_t retry_ = 0;
   int input_ = STDIN_FILENO;
   bool started_ = false;

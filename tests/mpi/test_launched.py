@@ -95,6 +95,13 @@ class Endings(MpiTest):
                           RANK, "init", "stop@1", "receive")
         self.fails(job, "rank 1 (node 1) uses MPI, and has been stopped for 4s")
 
+    def test_also_with_restarts_or_several_launchers(self):
+        job = self.launch("--nodes 2 --max-restarts 1 --startup-timeout 1h",
+                          RANK, "init", "stop@1", "receive")
+        self.fails(job, "rank 1 (node 1) uses MPI, and has been stopped for 4s")
+        for job in self.boot_all("init stop@1 receive", "--startup-timeout 1h"):
+            self.fails(job, "rank 1 (node 0) uses MPI, and has been stopped for 4s")
+
     def test_a_wrapper_that_has_loaded_mpi_hides_no_stopped_rank(self):
         library = re.search(r"/\S*/libmpi\S*", subprocess.check_output(["ldd", RANK], text=True))
         job = self.launch("--nodes 2 --startup-timeout 1h", "env", "LD_PRELOAD=" + library[0],

@@ -33,10 +33,16 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   add_executable(joining_model joining_model.c)
   target_compile_definitions(joining_model PRIVATE _GNU_SOURCE)
   target_link_libraries(joining_model PRIVATE landfall PkgConfig::LATE_MPICH)
+  add_executable(member_model member_model.c)
+  target_link_libraries(member_model PRIVATE landfall PkgConfig::LATE_MPICH)
   add_restart_tests(mpi_endings LateFinalize AfterAJob OwnJobs LostHosts)
+  add_restart_tests(mpi_members Members)
   set_tests_properties(restart.mpi_endings.LateFinalize restart.mpi_endings.LostHosts
                        restart.mpi_endings.AfterAJob restart.mpi_endings.OwnJobs
+                       restart.mpi_members.Members
                        PROPERTIES LABELS no-sanitizer PROCESSORS 2)
   set_property(TEST restart.mpi_endings.LateFinalize restart.mpi_endings.OwnJobs APPEND PROPERTY ENVIRONMENT
                MPI_PRELOAD=$<TARGET_FILE:landfall_mpi>)
+  set_property(TEST restart.mpi_members.Members APPEND PROPERTY ENVIRONMENT
+               PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart)
 endif()

@@ -54,6 +54,15 @@ class Receipts(HostsTest):
         self.assertEqual([int((self.folder / "answer").read_text()),
                           self.start(LANDFALL, "finished", "disk").finish()], [1, 1])
 
+    def test_also_if_a_filter_wrote_them_after_the_programs_exit(self):
+        job = self.on_hosts("--hosts a --checkpoint-dir disk", "sh", "-c",
+                            f"results=$({SAVER} save=1); trap told=yes TERM; echo ready; "
+                            "until [ $told ]; do sleep 0.05; done; echo $results")
+        job.await_text("ready")
+        job.process.kill()
+        self.await_end_of_all()
+        self.assertEqual(self.start(LANDFALL, "finished", "disk").finish(), 1)
+
     def test_no_job_succeeds_whose_last_output_is_lost_with_a_connection(self):
         self.set_carrier('[ $1 = b ] && { shift; "$@" | LANDFALL_MACHINE=wire setsid cat; exit; }')
         job = self.on_hosts("--hosts a,b", GATHER, "block", "say=ready", "await_file=go@1",

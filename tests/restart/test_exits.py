@@ -184,25 +184,54 @@ class HiddenEnds(ExitTest):
         self.assert_answers(self.piped(f"{SAVER} barrier && {LANDFALL} finished || exit; false"),
                             "2", "2")
 
+    def run_script(self, script):
+        return self.launch(f"--nodes 2 --checkpoint-dir {self.dir}", "sh", "-c", script)
+
+    def test_a_filter_that_fails_leaves_the_run_unfinished(self):
+        script = f"{EXITER} main | (cat > results; test -e room)"
+        self.fails(self.run_script(script), status=1)
+        self.assertEqual(self.finished(), 1)
+        self.touch("room")
+        self.succeeds(self.run_script(script))
+        self.assertEqual(self.finished(), 0)
+
+    def test_unlike_a_failure_that_cannot_be_the_filters(self):
+        for rest in "; false", f"| cat; {LANDFALL} finished; false":
+            shutil.rmtree(self.dir, ignore_errors=True)
+            self.fails(self.run_script(f"{EXITER} main {rest}"), status=1)
+            self.assertEqual(self.finished(), 0, rest)
+
 
 class Servers(ExitTest):
     """Rank 0 has a job of its own, and rank 1 writes the results."""
 
-    def serve(self, server, options="", before=""):
-        script = f"""if [ $LANDFALL_RANK = 0 ]; then {before}
+    def script(self, server, before=""):
+        return f"""if [ $LANDFALL_RANK = 0 ]; then {before}
             LANDFALL_JOB=sea {BIN}/partial_rank spared && touch left; exit; fi
             until rm left 2> /dev/null; do sleep 0.05; done; echo serving; {server}"""
+
+    def serve(self, server, options="", before=""):
+        script = self.script(server, before)
         return [self.launch_node(node, f"--nodes 2 --checkpoint-dir {self.dir} {options}",
                                  "sh", "-c", script) for node in range(2)]
 
     def test_a_run_is_finished_only_once_they_have_exited_with_0(self):
         for options in "", "--max-restarts 1":
             self.begin_afresh()
-            for job in self.serve("kill -9 $$"):
+            for job in self.serve("kill -9 $$", options):
                 self.fails(job, "SIGKILL")
             self.assertEqual(self.finished(), 1)
             self.assertIn("restored 7", "".join(map(self.succeeds, self.serve("true", options))))
             self.assertEqual(self.finished(), 0)
+
+    def test_a_failure_after_the_job_has_left_does_not_run_it_again(self):
+        for end, status in ("kill -9 $$", 137), ("exit 3", 3):
+            self.begin_afresh()
+            job = self.launch(f"--nodes 2 --max-restarts 1 --checkpoint-dir {self.dir}",
+                              "sh", "-c", self.script(end))
+            self.fails(job, "rank 1", status=status)
+            self.assertEqual(job.text.count("restored"), 1, job.text)
+            self.assertEqual(self.finished(), 1)
 
     def test_the_loss_of_all_machines_leaves_only_the_last_job_unfinished(self):
         jobs = self.serve("exec sleep 600", before=f"LANDFALL_JOB=ice {BIN}/partial_rank spared;")

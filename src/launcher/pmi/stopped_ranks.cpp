@@ -5,15 +5,10 @@
 
 #include <filesystem>
 #include <fstream>
-#include <set>
 #include <sstream>
 
-#include "launcher/process_table.hpp"
-
 namespace landfall {
-namespace {
 
-/// The sockets that are connected to these local ports, as links in /proc name them.
 std::set<std::string> find_callers(const StoppedRanks::Ports& ports) {
   constexpr std::size_t kPeerColumn = 2;
   std::set<std::string> servers;
@@ -43,8 +38,6 @@ pid_t find_mpi_program(const std::vector<Process>& family, const std::set<std::s
   }
   return family.front().pid;
 }
-
-}  // namespace
 
 std::optional<StoppedRanks::Overdue> StoppedRanks::look(const std::map<int, pid_t>& roots,
                                                         const Ports& ports, Duration limit,

@@ -5,8 +5,10 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/time.hpp"
+#include "launcher/process_table.hpp"
 
 namespace landfall {
 
@@ -37,5 +39,10 @@ class StoppedRanks {
 
   std::map<int, MpiProgram> programs_;  ///< By rank.
 };
+
+/// The sockets that are connected to these local ports, as links in /proc name them.
+std::set<std::string> find_callers(const StoppedRanks::Ports& ports);
+/// The process that has one of those, or else the first of the family.
+pid_t find_mpi_program(const std::vector<Process>& family, const std::set<std::string>& callers);
 
 }  // namespace landfall

@@ -91,6 +91,14 @@ void Hub::receive(int node, const Fields& fields, Time now) {
     pass_on_closing(fields);
   } else if (is_message(fields, message::kFailed, 1)) {
     fail(fields[1]);
+  } else if (is_message(fields, message::kPartialJob, 3)) {
+    const auto job = PartialJob::from(fields);
+    if (job > partial_job_) broadcasts_.push_back(fields);
+    partial_job_ = std::max(partial_job_, job);
+  } else if (is_message(fields, message::kAllFinished, 1)) {
+    std::set<int>& nodes = have_finished_program_[fields[1]];
+    if (nodes.insert(node).second && std::ssize(nodes) == party_.nodes)
+      broadcasts_.push_back(fields);
   } else if (is_message(fields, message::kBye, 0)) {
     if (finished_.insert(node).second && has_succeeded())
       broadcasts_.push_back({message::kSucceeded});

@@ -65,6 +65,8 @@ class Hub {
   bool started_ = false;
   bool closed_ = false;
   bool failed_ = false;
+  PartialJob partial_job_;
+  std::map<std::string, std::set<int>> have_finished_program_;
   std::vector<Fields> broadcasts_;
 };
 

@@ -34,8 +34,28 @@ inline constexpr const char* kReturn = "return";
 /// Why no gather can succeed any more. Then the node, if that is the exit of one of its ranks.
 inline constexpr const char* kClosed = "closed";
 inline constexpr const char* kFailed = "failed";  ///< Why the job failed, or was not joined.
+// Both ways, in a run with a job that lacks some of its ranks.
+/// As in PartialJob. Node 0 passes on each that is later than all before.
+inline constexpr const char* kPartialJob = "partial job";
+/// The number of an MPI program for which `landfall finished` has said yes to all ranks of the
+/// node. Node 0 passes it on once it has it from all.
+inline constexpr const char* kAllFinished = "all finished";
 
 }  // namespace message
+
+/// How far a job has come that lacks some ranks of the run, such as its output servers.
+struct PartialJob {
+  enum Stage : std::uint8_t { joined, left, left_and_may_rerun };
+
+  std::uint64_t program = 0;  ///< How often its ranks had called MPI_Init.
+  std::uint64_t number = 0;   ///< How many such jobs they have joined.
+  std::uint64_t stage = joined;
+
+  static PartialJob from(const Fields& message) {
+    return {std::stoull(message[1]), std::stoull(message[2]), std::stoull(message[3])};
+  }
+  auto operator<=>(const PartialJob&) const = default;
+};
 
 inline bool is_message(const Fields& fields, std::string_view kind, std::size_t arguments) {
   return fields.size() == arguments + 1 && fields.front() == kind;

@@ -12,6 +12,11 @@ namespace {
 /// be missing, with a `closed` and a `failed` after it.
 constexpr std::size_t kMostMissing = 3;
 
+/// Any number of messages about partial jobs may come between those.
+bool counts_as_missing(const Fields& envelope) {
+  return envelope[3] != message::kPartialJob && envelope[3] != message::kAllFinished;
+}
+
 }  // namespace
 
 AttemptLine::AttemptLine(AttemptPlan plan, int place, Duration timeout, Mesh* mesh)
@@ -112,13 +117,14 @@ void AttemptLine::broadcast() {
 }
 
 void AttemptLine::transmit(const Fields& fields) {
-  if (recent_.size() == kMostMissing) recent_.pop_front();
   Fields& envelope =
       recent_.emplace_back(Fields{kEnvelope, std::to_string(plan_.tag), std::to_string(++sent_)});
   envelope.insert(envelope.end(), fields.begin(), fields.end());
   for (int place = 0; place < std::ssize(plan_.members); ++place) {
     if (talks_to(place)) mesh_->send(plan_.members[place].id(), envelope);
   }
+  while (std::cmp_greater(std::ranges::count_if(recent_, counts_as_missing), kMostMissing))
+    recent_.pop_front();
 }
 
 }  // namespace landfall

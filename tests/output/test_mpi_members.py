@@ -1,0 +1,59 @@
+"""MPI programs in a script, some with an output server."""
+
+from harness import BIN, LANDFALL, main, wait_for
+from test_exits import ExitTest
+from test_mpi_endings import MODEL, ON_ONE_MACHINE
+
+MEMBER = BIN / "member_model"
+
+
+class Members(ExitTest):
+    def run_script(self, script, launchers=1, options=""):
+        line = (f"--nodes 2 --checkpoint-dir {self.dir} {options}", *ON_ONE_MACHINE,
+                "LANDFALL_JOB=sea", "sh", "-c", script)
+        if launchers == 1:
+            return [self.launch(*line)]
+        return [self.launch_node(node, *line) for node in range(2)]
+
+    def test_the_launcher_spares_the_filter_of_an_earlier_one(self):
+        for who in "all", "first":
+            self.begin_afresh()
+            job, = self.run_script(f"({MEMBER} {who} && {MODEL} abort && true) | sort")
+            self.fails(job, "MPI_Abort", status=7)
+            self.assertEqual(job.text.count("forecast"), 2, job.text)
+
+    def test_a_server_does_not_make_a_later_failure_run_one_again(self):
+        for launchers in 1, 2:
+            for rest in "plain && exit 7", "abort":
+                self.begin_afresh()
+                for job in self.run_script(f"{MEMBER} first && {MODEL} {rest}", launchers,
+                                           "--max-restarts 1"):
+                    self.fails(job)
+                    self.assertEqual(job.text.count("forecast"), 2 // launchers, job.text)
+
+    def test_unless_it_is_a_kill_and_the_user_allows_that(self):
+        jobs = self.run_script(f"LANDFALL_RERUN=on {MEMBER} first && {MODEL} plain || exit;"
+                               "[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || kill -9 $$",
+                               2, "--max-restarts 1")
+        self.assertEqual("".join(map(self.succeeds, jobs)).count("forecast"), 4)
+
+    def test_one_with_a_server_is_finished_once_all_ranks_have_been_told_so(self):
+        for launchers, options in (1, ""), (2, ""), (2, "--max-restarts 1"):
+            self.begin_afresh()
+            jobs = self.run_script(f"""{MEMBER} first || exit
+                while [ $LANDFALL_RANK = 1 -a -e fault ]; do sleep 0.05; done
+                {LANDFALL} finished && echo asked && exec sleep 600""", launchers, options)
+            jobs[0].await_text("asked")
+            self.assertEqual(self.finished(), 1)
+            (self.folder / "fault").unlink()
+            wait_for(lambda: self.finished() == 0, "the confirmation")
+            self.kill_everything()
+
+    def test_one_that_gives_up_behind_a_pipe_has_not_finished(self):
+        self.need_statuses_within_scripts()
+        job, = self.run_script(f"{MEMBER} none | cat; {LANDFALL} finished; echo answer $?")
+        self.assertEqual(self.succeeds(job).count("answer 1"), 2, job.text)
+
+
+if __name__ == "__main__":
+    main()
