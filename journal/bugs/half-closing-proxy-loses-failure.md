@@ -17,4 +17,4 @@ asks whether they live, and names them after `--silence` and `--startup-timeout`
 **What is left.** It waits on until the proxy closes, since a paused launcher looks the same. A first version gave up then, and an independent tester (a model) showed that this failed a job
 whose last machine was only suspended while it wrote the results.
 
-**Tests.** `launch.rendezvous.Endings`: `test_its_failure_passes_a_proxy_that_closes_only_its_side` and the two after it. What is left is `known.dead-launcher-behind-open-proxy-is-awaited`. What is left is the expected failure `known.launcher-waits-behind-open-proxy`.
+**Tests.** `launch.rendezvous.Endings`: `test_its_failure_passes_a_proxy_that_closes_only_its_side` and the two after it. What is left is `known.dead-launcher-behind-open-proxy-is-awaited`.
