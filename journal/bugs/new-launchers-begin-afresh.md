@@ -1,6 +1,6 @@
 # Launchers that were all started again began afresh in silence
 
-**Open in part.** What is left cannot be fixed.
+**Open in part.** Where no trace exists, it cannot be fixed.
 
 **Found by** a reviewer (a model). The manual had it as a limit of P8.
 
@@ -24,6 +24,7 @@ One open trace on any machine rules out a first attempt. With a folder that atte
 **What is left, and why.** Let every launcher start where no trace of the run is, and hear no old launcher. Its command line, its files and all that it receives are then the same as if the run had never been.
 It must begin in that case, and so it begins in this one. Only storage that outlasts the machines can tell the two apart, which is `--checkpoint-dir`.
 Another working folder is a choice, and no necessity: the trace is there, but projects that share a machine do not know each other's ids.
-A trace reaches the disk a moment after the first checkpoint, so a loss of all power within that moment is such a case. A later one is not.
+So is [a new container with an empty folder](restarted-container-drops-trace.md).
+A trace reaches the disk a moment after the first checkpoint, so a loss of all power within that moment is such a case. A later one is not. That too is a choice: the checkpoint could wait for the disk.
 
 **Tests.** `restart.traces.AllKilled`, `restart.Traces` and `simulate-restarts --disks`. What is left is `restart.KnownIssues.LaunchersThatAllLackATraceBeginAfresh`.

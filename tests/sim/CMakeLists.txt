@@ -236,7 +236,8 @@ add_known_bug(long_path_in_time late_error 0 60 16 "${by} [0-5][.]")
 add_known_bug(long_path paused_rank_is_not_named 1600002194 1 1 "${wrong} has gone unheard")
 add_known_bug(queued_vote_lost_node late_error 7800716 1 1 "${by} [01][.]")
 add_known_bug(shallow_port job_ends 3300000049 1 1 "${ends} has not answered")
-add_known_bug(calm_bursts socket_overflows 0 50 50 "[0-9]+ of [0-9]+ datagrams were resent without loss, and [1-9]")
+add_known_bug(calm_bursts socket_overflows 0 50 10
+              "(1?[0-9]{2} of [0-9]{4}|[1-3][0-9]{2} of [0-9]{5}) datagrams were resent without loss, and [1-9]")
 add_known_bug(latest_echo late_error 0 100 100 "${by} .* took 5[.][01]")
 add_known_bug(lossiest_verdict late_error 0 80 14 "${by} .* took 5[.][0-3]")
 add_known_bug(sparse_queue job_ends 0 10 10 "${ends} (is cut off|has been silent)")
@@ -262,6 +263,8 @@ add_known_bug(hidden_verdict slow_node_awaits_the_verdict 55 1 1 "${wrong} is cu
 set(split "P6: call 2 .barrier. succeeded on rank 0 but failed on rank 1")
 add_known_bug(unseen_verdict split 0 60 46 "${split}|${hidden}|${by} 0[.][01]")
 set_property(TEST sim.unseen_verdict.split PROPERTY PASS_REGULAR_EXPRESSION "${split}.*the bug stands")
+string(REPEAT "VIOLATION P6.*" 7 too_many)
+set_property(TEST sim.unseen_verdict.split PROPERTY FAIL_REGULAR_EXPRESSION "${too_many}")
 # Bounds that late errors should keep, for every rank. Three are missed: journal/bugs/late-errors-miss-their-bounds.md.
 add_known_bug(choked_verdict_200 wrong_node_within_16_s 0 200 4 "${wrong} has not answered" --errors-by 16000)
 add_known_bug(shallow_verdict takes_over_7_s 0 500 2 "${by} .* took 7[.][0-5]" --errors-by 7000)
