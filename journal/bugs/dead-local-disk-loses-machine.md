@@ -1,6 +1,6 @@
 # A machine whose `/var/tmp` had failed was lost at the next restart
 
-**Open in part.** What is left cannot be fixed.
+**Open in part.**
 
 **Found by** an independent tester (a model).
 
@@ -18,9 +18,11 @@
 **What is left.** Members or voters have to change, and that needs this vote. The launcher then leaves as before. Let A and X run, with a spare S, and let X's disk fail and A be cut off.
 If X and S went on, and X then rebooted, A and X's successor would see just what they see if X had crashed at the cut. There they must go on from A's checkpoint. Here that is older than a confirmed one.
 So votes can outlast a crash, or this restart can be had, but not both.
+That proof needs an A that may live. The launcher also leaves if the lost member is known to be dead, or has left in good order. Nothing shows that to be necessary, and it is open.
 
-The judge objects to `--disks --dead-disks --seed 73`, where no vote is given up. That run has succeeded, and all machines crash before a launcher has exited. The next launchers rightly begin a new one.
+The judge objected to `--disks --dead-disks --seed 73`. There every rank has exited with 0, launcher 0 has found that the run succeeded, and all machines crash 27 ms later, before a launcher has exited.
+The next launchers begin a new run, as documented. The judge took a run for over only at a launcher's exit, and now also does at a success that it has checked against the ranks.
 
 **Cost.** A vote that was taken anew does not outlast a crash. A hung disk delays one restart by 30 s.
 
-**Test.** `restart.Records.OnADeadDisk*`, two of `restart.traces.Crashes`, and `restart.simulator.dead_disks.*`. `restart.planted.any_old_record_is_enough` goes on regardless, and restores an older checkpoint. What is left is `restart.KnownIssues.ADeadDiskStopsAChangeOfMembersThatNeedsItsVote`.
+**Test.** `restart.Records.OnADeadDisk*`, `restart.traces.Crashes`, and `restart.simulator.dead_disks.*`. `restart.planted.any_old_record_is_enough` goes on regardless, and restores an older checkpoint. What is left is `restart.KnownIssues.ADeadDiskStopsAChangeOfMembersThatNeedsItsVote`.

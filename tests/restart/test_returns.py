@@ -27,17 +27,21 @@ class ReturnsTest(ShutdownsTest):
         for machine in machines:
             self.kill(machine)
 
-    def crash(self, *machines):
-        """All that is left of them is their local disks."""
+    def await_notes_on_disk(self, *machines):
         def notes(folder):
             return [note for machine in machines for note in self.notes(self.PORT, folder, machine)]
 
         def texts(folder):
             return {note.read_bytes() for note in notes(folder)}
         wait_for(lambda: texts("/dev/shm") == texts("/var/tmp"), "the notes to reach the disk")
+
+    def crash(self, *machines):
+        """All that is left of them is their local disks."""
+        self.await_notes_on_disk(*machines)
         self.kill_all(*machines)
-        for note in notes("/dev/shm"):
-            note.unlink()
+        for machine in machines:
+            for note in self.notes(self.PORT, "/dev/shm", machine):
+                note.unlink()
 
     def all_fail(self, reason):
         (self.folder / "go").touch()

@@ -162,6 +162,53 @@ class Crashes(ReturnsTest):
         self.all_restore()
         self.assertIn("it goes on without", self.text)
 
+    def return_to_disks_that_are_read_only(self, *machines):
+        self.NODES, self.SPARES = 2, 0
+        self.start_job(words=1000)
+        self.await_notes_on_disk(0, 1)
+        self.kill_all(*machines)
+        subprocess.run("mount -o bind,ro /var/tmp /var/tmp".split(), check=True)
+        self.addCleanup(subprocess.run, "umount --lazy /var/tmp".split(), check=True)
+        self.boot_all(*self.line)
+
+    def test_of_a_disk_take_no_vote_from_a_successor(self):
+        self.return_to_disks_that_are_read_only(1)
+        self.all_restore()
+
+    def test_nor_its_trace(self):
+        self.return_to_disks_that_are_read_only(0, 1)
+        self.all_fail("has had a checkpoint")
+
+    def succeed_on_a_disk_that_is_read_only(self):
+        self.NODES, self.SPARES = 2, 0
+        self.line = ("--max-restarts 2", SAVER, "restore", "save=1", "say=ready", "await_file=go")
+        self.boot_all(*self.line)
+        self.await_text("ready", 2)
+        self.await_notes_on_disk(1)
+        keeper = self.processes("landfall-keeper", machine=1)[0]
+        subprocess.run(f"nsenter -t {keeper} -m mount -o bind,ro /var/tmp /var/tmp".split(),
+                       check=True)
+        frozen = {note: note.read_bytes() for note in self.notes(self.PORT, "/var/tmp", 1)}
+        (self.folder / "go").touch()
+        for machine in (0, 1):
+            self.succeeds(self.launchers.pop(machine))
+        for note, text in frozen.items():  # The mount has stopped no write to an open file.
+            note.write_bytes(text)
+
+    def test_of_a_disk_leave_the_id_free_after_a_success(self):
+        self.succeed_on_a_disk_that_is_read_only()
+        self.boot_all(*self.line)
+        for launcher in self.launchers.values():
+            self.assertIn("restored nothing", self.succeeds(launcher))
+
+    def test_known_issue_not_if_a_reboot_follows(self):
+        self.succeed_on_a_disk_that_is_read_only()
+        for note in self.notes(self.PORT, "/dev/shm", 1):
+            note.unlink()
+        self.boot_all(*self.line)
+        self.await_text("give all a new --run-id")
+        self.kill_all(0, 1)
+
     def test_nor_a_spare_that_lives(self):
         self.outlive(2, 1, 1, 2)
 

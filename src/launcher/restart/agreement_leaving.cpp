@@ -189,13 +189,9 @@ void AttemptAgreement::wait_to_leave() {
 Voters AttemptAgreement::list_proxies() const {
   if (last_members_.size() != 2 || self_.history.ballot <= renounced_at_) return {};
   const Status& other = roster_[last_members_[1 - self_.history.place].id()].status;
-  const auto is_a_third = [&](std::uint64_t heir) {
-    return heir != 0 && heir != self_.incarnation;
-  };
   const Vote& lasting = other.is_recorded() ? other.vote : other.recorded;
   if (other.phase != LauncherPhase::left || lasting.proxy != self_.incarnation ||
-      other.tag != self_.history.tag || is_a_third(other.will.heir.incarnation) ||
-      std::ranges::any_of(other.will.passed_over, is_a_third))
+      other.tag != self_.history.tag || other.will.has_asked_other_than(self_.incarnation))
     return {};
   return {{other.launcher, other.vote.id}};
 }

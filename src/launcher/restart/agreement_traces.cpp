@@ -27,27 +27,69 @@ void AttemptAgreement::note_recorded(const Vote& vote) {
   recorded_at_ = awake_;
 }
 
+/// A successor joins the run only once its first plan has started.
+const Roll& AttemptAgreement::roll_in_use() const {
+  if (self_.run != 0) return *self_.roll;
+  return loan_ && loan_->plan.tag == self_.tag ? loan_->plan.roll : plan_.roll;
+}
+
+/// Whether this launcher takes its predecessor's place beside the only other launcher that knows of
+/// their attempt. That is no change of members.
+bool AttemptAgreement::resumes_pair(const AttemptPlan& plan) const {
+  const Vote& vote = self_.vote;
+  if (rules_.places != 2 || self_.ballot != 0 || vote.run != plan.run || vote.ran == 0)
+    return false;
+  const Member& other = plan.members[1 - place_in(plan, self_.launcher)];
+  return vote.accepted == vote.ran && other.ballot == vote.ran &&
+         roster_[other.id()].status.history.ballot == vote.ran &&
+         (vote.proxy == 0 || vote.proxy == other.incarnation);
+}
+
 /// Attempts of the same members under the same roll are as good as one: a successor's vote counts
 /// only beside one of them, and each knows of all those attempts.
 bool AttemptAgreement::is_old_record_enough() const {
   const Vote& vote = self_.vote;
+  const Roll& roll = roll_in_use();
+  const bool grants_proxy =
+      vote.proxy != 0 && (self_.is_leaving || self_.phase != LauncherPhase::accepted);
   return on_disk_.run == vote.run && on_disk_.started >= same_members_since_ &&
          plan_.ballot == vote.accepted && vote.accepted < on_disk_.accepted + kUnrecordedBallots &&
-         self_.roll->electorates.size() == 1 && on_disk_.roll == self_.roll->version() &&
-         on_disk_.proxy == vote.proxy;
+         roll.electorates.size() == 1 && on_disk_.roll == roll.version() &&
+         (!grants_proxy || on_disk_.proxy == vote.proxy);
+}
+
+/// A member that has yet to accept the plan has not tried its disk.
+bool AttemptAgreement::are_recorded_votes_enough() const {
+  CastVotes votes;
+  for (const auto& [id, peer] : roster_.all()) {
+    const Status& status = peer.status;
+    const bool is_untried =
+        self_.phase == LauncherPhase::accepted && place_of(id) >= 0 && status.tag != plan_.tag;
+    if (peer.is_present && !status.is_leaving && status.is_recorded() && !is_untried)
+      votes.emplace(id.launcher, status.vote_in(self_.vote.run));
+  }
+  return !roll_in_use().electorates.empty() && missing_votes(roll_in_use(), votes).empty();
+}
+
+/// A follower hears too few launchers to count their votes.
+void AttemptAgreement::spare_followers() {
+  Incarnations& spared = self_.outlook.spared;
+  spared.clear();
+  for (const auto& [id, peer] : roster_.all()) {
+    if (peer.is_present && peer.status.role == Role::follower && !peer.status.is_recorded())
+      spared.push_back(id.incarnation);
+  }
+  if (!spared.empty() && !are_recorded_votes_enough()) spared.clear();
 }
 
 bool AttemptAgreement::do_without_disk() {
   has_lost_disk_ = true;
   note_recorded(Vote(on_disk_));
   if (self_.is_recorded()) return true;
-  CastVotes others;
-  for (const auto& [id, peer] : roster_.all()) {
-    if (peer.is_present && id != self_.id() && !peer.status.is_leaving && peer.status.is_recorded())
-      others.emplace(id.launcher, peer.status.vote_in(self_.run));
-  }
-  if (self_.run == 0 || self_.is_leaving || !missing_votes(*self_.roll, others).empty())
-    return false;
+  const bool is_spared = std::ranges::any_of(roster_.guides(), [&](const Status* guide) {
+    return std::ranges::count(guide->outlook.spared, self_.incarnation) > 0;
+  });
+  if (self_.is_leaving || (!is_spared && !are_recorded_votes_enough())) return false;
   renounce_vote();
   return true;
 }

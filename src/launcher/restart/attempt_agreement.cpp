@@ -186,6 +186,7 @@ void AttemptAgreement::advance(Time now) {
   } while (self_.phase != before && self_.phase != LauncherPhase::idle);
   inform_successor();
   keep_trace();
+  spare_followers();
   if (quitter_ && !may_yet_follow_quitter()) quitter_.reset();
   watch_fence();
   self_.outlook.is_on_hold = held_at_ >= awake_ - kLongestHeartbeat;

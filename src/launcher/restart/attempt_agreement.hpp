@@ -301,7 +301,11 @@ class AttemptAgreement {
   void follow_refusal(const Status& peer);
   void keep_trace();
   void await_records();
+  const Roll& roll_in_use() const;
+  bool resumes_pair(const AttemptPlan& plan) const;
   bool is_old_record_enough() const;
+  bool are_recorded_votes_enough() const;
+  void spare_followers();
   void renounce_vote();
   bool has_disk(const Launchers& idle) const;
   void heed_traces(Prospect& first) const;

@@ -16,6 +16,8 @@ namespace landfall {
 namespace {
 
 constexpr std::chrono::seconds kLongestSyncAtExit(2);
+/// In shared memory, this hides a copy that could not be removed from the disk.
+constexpr const char* kRemoved = "removed";
 
 /// /dev/shm may lie on a disk, where a crash would leave an outdated file.
 std::uint64_t hash_of_boot() {
@@ -61,6 +63,16 @@ bool is_of_another_container(const NoteOrigin& origin) {
   return origin.boot == own.boot && origin.memory_folder != own.memory_folder;
 }
 
+/// A file that is open only for reading takes only a shared lock.
+bool lock_alone(const Fd& file, bool is_writable) {
+  struct flock own {};
+  struct flock rival {};
+  own.l_type = is_writable ? F_WRLCK : F_RDLCK;
+  rival.l_type = F_WRLCK;
+  return ::fcntl(file.get(), F_SETLK, &own) == 0 && ::fcntl(file.get(), F_GETLK, &rival) == 0 &&
+         rival.l_type == F_UNLCK;
+}
+
 }  // namespace
 
 KeptNote::File::File(const std::string& prefix) {
@@ -68,13 +80,19 @@ KeptNote::File::File(const std::string& prefix) {
   name = found.empty() ? prefix + "-XXXXXX" : found.front();
   Fd file(found.empty() ? ::mkostemp(name.data(), O_CLOEXEC)
                         : ::open(name.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  const bool is_writable = static_cast<bool>(file);
+  if (!file && !found.empty() && errno != ENOENT) {
+    file = Fd(::open(name.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+    if (!file) fd = std::make_shared<Fd>();  // Every use fails, as on a disk that dies later.
+  }
   struct stat status {};
   // The last holder may have removed it between the opening and the lock.
-  if (file && ::lockf(file.get(), F_TLOCK, 0) == 0 && ::fstat(file.get(), &status) == 0 &&
+  if (file && lock_alone(file, is_writable) && ::fstat(file.get(), &status) == 0 &&
       status.st_uid == ::geteuid() && status.st_nlink != 0) {
     fd = std::make_shared<Fd>(std::move(file));
   }
   is_withheld = !fd && !found.empty();
+  is_frozen = fd && !is_writable;
 }
 
 void KeptNote::File::remove() {
@@ -99,11 +117,13 @@ KeptNote::KeptNote(const std::string& name)
   is_from_disk_ = text_.empty();
   is_from_container_ = is_from_disk_ && is_of_another_container(origin);
   if (is_from_disk_) text_ = synced_;
+  if (text_ == kRemoved) text_.clear();
 }
 
 KeptNote::~KeptNote() {
   if (text_.empty()) {
-    for (File* each : {&on_disk_, &in_memory_}) each->remove();
+    on_disk_.remove();
+    on_disk_.fd ? write(kRemoved) : in_memory_.remove();
     return;
   }
   await_sync(kLongestSyncAtExit);
@@ -120,6 +140,7 @@ void KeptNote::write(std::string text) {
 void KeptNote::copy_to_disk() try {
   await_sync({});
   if (!on_disk_.fd || sync_.valid() || synced_ == text_) return;
+  if (on_disk_.is_frozen) return drop_copy();
   std::packaged_task<bool()> task([file = on_disk_.fd, text = text_] {
     return overwrite(*file, text) && ::fsync(file->get()) == 0;
   });
@@ -133,11 +154,13 @@ void KeptNote::copy_to_disk() try {
 
 void KeptNote::await_sync(std::chrono::milliseconds longest) {
   if (!sync_.valid() || sync_.wait_for(longest) != std::future_status::ready) return;
-  has_failed_ = !sync_.get();
-  if (!has_failed_) {
-    synced_ = syncing_;
-    return;
-  }
+  if (!sync_.get()) return drop_copy();
+  has_failed_ = false;
+  synced_ = syncing_;
+}
+
+void KeptNote::drop_copy() {
+  has_failed_ = true;
   on_disk_.remove();
   if (!on_disk_.fd) synced_ = syncing_ = "";
 }

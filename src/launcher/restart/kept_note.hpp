@@ -34,6 +34,8 @@ class KeptNote {
   void copy_to_disk();
   /// Whether the last copy that has ended did.
   bool has_failed() const { return has_failed_; }
+  /// Whether the predecessor's copy is still on the disk, and cannot be read now.
+  bool has_unread_copy() const { return on_disk_.fd && on_disk_.is_frozen && synced_.empty(); }
   /// After a crash now, a successor would find one of these. The older comes first.
   std::array<std::string_view, 2> may_be_on_disk() const { return {synced_, syncing_}; }
 
@@ -44,10 +46,12 @@ class KeptNote {
 
     std::string name;
     std::shared_ptr<const Fd> fd;
-    bool is_withheld = false;  ///< It is there, and cannot be had.
+    bool is_withheld = false;  ///< Another process has it, or has just removed it.
+    bool is_frozen = false;    ///< It is there, and cannot be written.
   };
 
   void await_sync(std::chrono::milliseconds longest);
+  void drop_copy();
 
   File in_memory_;
   File on_disk_;

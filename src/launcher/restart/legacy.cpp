@@ -75,6 +75,7 @@ Legacy::Legacy(const Meeting& meeting, int launcher, Time now)
   // A container may be a new job's. A folder tells which, and otherwise only the user can.
   trace_.write(trace_.is_from_container() && trace().has_folder ? "" : trace_.text());
   vote_.write(vote_.is_from_container() || vote().run == 0 ? "" : vote_.text());
+  inherited_ = vote();
 }
 
 Vote Legacy::vote() const {
@@ -118,6 +119,8 @@ void Legacy::do_without_disk(AttemptAgreement& agreement) {
 void Legacy::advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_started, Time now) {
   const Status& status = agreement.status();
   const auto find_recorded = [&] {
+    if (vote_.has_unread_copy() && status.vote.id == inherited_.id)
+      return Vote{inherited_.run, inherited_.id};  // It may be of any age.
     for (const std::string_view text : vote_.may_be_on_disk()) {
       if (const Vote each = vote_in(text); each.run == status.vote.run && each.id == status.vote.id)
         return each;

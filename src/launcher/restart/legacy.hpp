@@ -34,6 +34,7 @@ class Legacy {
   std::uint64_t token_;    ///< A hash. It stays out of the names of files, which other users see.
   std::string directory_;  ///< Packed.
   Time next_look_;         ///< At the directory.
+  Vote inherited_;
   bool has_warned_ = false;
   bool has_renounced_ = false;  ///< The vote that is on the disk.
   bool has_given_up_ = false;

@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeTarget, id, addresses, port, kind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outlook, trouble, spares, is_whole, allows_move, oldest_ranks,
-                                   is_outvoted, members_know, is_on_hold, awaits_other_run,
+                                   is_outvoted, members_know, spared, is_on_hold, awaits_other_run,
                                    awaits_record, members_are_dead, is_outage, advice, last_words,
                                    targets, survey)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, is_stranded, offers,

@@ -244,6 +244,7 @@ struct Outlook {
   std::uint32_t oldest_ranks = UINT32_MAX;
   bool is_outvoted = false;   ///< Those that it does not hear have the votes for another attempt.
   bool members_know = false;  ///< Every member of the last attempt has shown the outcome.
+  Incarnations spared;        ///< Followers with unrecorded votes, if the recorded ones are enough.
   // Between attempts.
   bool is_on_hold = false;        ///< This time does not count towards giving up.
   bool awaits_other_run = false;  ///< The same, for launchers that have joined no run.
@@ -265,6 +266,11 @@ struct Will {
   // What a launcher that is no follower concludes for all.
   std::map<std::uint64_t, LauncherId> offers;  ///< Heirs for those that leave and have none.
   bool all_leave = false;  ///< None stays, and no successor is awaited. So the job ends.
+
+  bool has_asked_other_than(std::uint64_t incarnation) const {
+    const auto is_other = [&](std::uint64_t each) { return each != 0 && each != incarnation; };
+    return is_other(heir.incarnation) || std::ranges::any_of(passed_over, is_other);
+  }
 };
 
 /// What a machine remembers of the last run with this run id, even once its launcher is dead.

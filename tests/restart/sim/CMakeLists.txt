@@ -55,6 +55,14 @@ foreach(variant IN ITEMS twins "twins;--shutdowns")
   set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
 endforeach()
 
+# In seed 73, all machines crash just after the run has succeeded.
+foreach(variant IN ITEMS general "general;--followers;--shutdowns")
+  string(REPLACE ";--" . name "restart.simulator.dead_disks.${variant}")
+  add_test(NAME ${name} COMMAND simulate-restarts --disks --dead-disks --theme ${variant}
+                                --count $<IF:$<CONFIG:Sanitize>,8,200>)
+  set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+endforeach()
+
 # A holder that only the planner misses, and pieces that are on their way to successors.
 add_test(NAME restart.simulator.disks.unheard_holder COMMAND simulate-restarts --disks --seed 248)
 foreach(seed 403 1123)

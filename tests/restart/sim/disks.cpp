@@ -42,8 +42,8 @@ void World::fail_to_write(Machine& machine) {
 void World::write_to_disk(Machine& machine) {
   Launcher& launcher = *machine.launcher;
   machine.has_seen_checkpoint |= launcher.program != nullptr && launcher.program->commits() > 0;
-  if (disks_fail_ && !must_succeed_ && vote_dice_.chance(0.01)) launcher.has_dead_disk = true;
-  if (launcher.has_dead_disk) return fail_to_write(machine);
+  if (disks_fail_ && !must_succeed_ && vote_dice_.chance(0.01)) machine.has_dead_disk = true;
+  if (machine.has_dead_disk) return fail_to_write(machine);
   const double speed = launcher.agreement.status().incarnation % 4 == 0 ? 0.05 : 0.8;
   if (vote_dice_.chance(speed)) machine.vote_on_disk = machine.record;
   const bool is_renounced = disks_fail_ && machine.vote_on_disk.id != machine.record.id;
@@ -75,8 +75,9 @@ void World::strike_most_machines() {
 }
 
 void World::judge_new_job(const landfall::AttemptPlan& plan) const {
-  // With names, a restore gets what is in the folder, or an error.
-  if (was_user_told_ || !plan.base.names.empty()) return;
+  // With names, a restore gets what is in the folder, or an error. A success frees the id, and the
+  // Judge has checked that every rank had exited with 0.
+  if (was_user_told_ || result_.succeeded || !plan.base.names.empty()) return;
   for (const Machine& each : machines_) {
     if (each.launcher && each.has_seen_checkpoint &&
         plan.has_member(each.launcher->agreement.status().incarnation))

@@ -193,6 +193,66 @@ TEST(Records, OnADeadDiskAreGivenUpIfTheOthersHaveTheVotes) {
   EXPECT_FALSE(is_on(*member.status().roll, 1, on_disk.id));
 }
 
+/// Does for that launcher what its Legacy would, on a disk that keeps this vote for good.
+void run_on_dead_disks(Job& job, const std::map<int, Vote>& disks) {
+  for (int step = 0; step < 1000; ++step) {
+    for (const auto& [index, on_disk] : disks) {
+      AttemptAgreement& launcher = job.launchers[index];
+      launcher.note_recorded(launcher.status().vote.id == on_disk.id ? on_disk : Vote{});
+      if (launcher.is_record_awaited()) launcher.do_without_disk();
+    }
+    for (AttemptAgreement& each : job.launchers) each.note_data_network({.is_conclusive = true});
+    job.run_for(10ms);
+  }
+}
+
+TEST(Records, OfFollowersAreGivenUpOnlyIfTheOthersHaveTheVotes) {
+  for (const std::set<int>& failing : {std::set{6}, std::set{1, 2, 3, 5, 6, 7, 10, 11}}) {
+    Job job(5, false, 12, 1);
+    std::map<int, Vote> disks;
+    for (const int rank : failing) disks[rank] = job.launchers[rank].status().vote;
+    ASSERT_EQ(job.launchers[6].status().role, Role::follower);
+    job.is_lost = [&](const Status& news, int to) {
+      return news.role == Role::follower && job.launchers[to].status().role == Role::follower;
+    };
+    job.run_for(5s);
+    job.kill(9);
+    for (int rank = 0; rank < 12; ++rank) job.fail(rank);
+    run_on_dead_disks(job, disks);
+    EXPECT_EQ(job.launchers[0].has_settled_votes(), failing.size() == 1);
+    EXPECT_EQ(job.launchers[6].status().vote.id != disks[6].id, failing.size() == 1);
+  }
+}
+
+TEST(Records, OnADeadDiskKeepNoSuccessorOut) {
+  for (const int places : {2, 3}) {
+    Job job(5, false, places, 0);
+    job.kill(1);
+    job.boot_successor(1);
+    for (int rank = 0; rank < places; rank += 2) job.fail(rank);
+    run_on_dead_disks(job, {{places, job.launchers[1].status().vote}});
+    EXPECT_TRUE(job.launchers[0].has_settled_votes()) << places;
+  }
+}
+
+/// After a crash, that heir and the old record could go on from an old checkpoint.
+TEST(Records, OnADeadDiskDoNotDoForASuccessorIfAThirdWasTheHeir) {
+  Job job(5, false, 2, 1);
+  const Vote on_disk = job.launchers[1].status().vote;
+  job.launchers[1].note_shutdown();
+  job.fail(1);
+  job.run_for(100ms);
+  ASSERT_EQ(job.launchers[1].status().will.heir.launcher, 2);
+  job.paused = 2;
+  job.kill(1);
+  job.boot_successor(1);
+  job.run_for(10s);
+  job.fail(0);
+  run_on_dead_disks(job, {{3, on_disk}});
+  ASSERT_NE(job.launchers[3].status().ballot, 0);
+  EXPECT_EQ(job.launchers[0].status().history.ballot, 1);
+}
+
 // These show the README's known issues.
 
 TEST(KnownIssues, ADeadDiskStopsAChangeOfMembersThatNeedsItsVote) {

@@ -196,6 +196,7 @@ void World::boot(int index) {
   trace("{} boots{}", index, machine.vouches ? " and vouches" : "");
   const std::uint64_t incarnation = dice_.next();
   runs_[incarnation] = machine.run;
+  machine.has_dead_disk &= incarnation % 3 != 0;
   machine.launcher = std::make_unique<Launcher>(
       Launcher{{rules_for_launcher(),
                 {machine.rank, incarnation, machine.record, machine.vouches, machine.trace},

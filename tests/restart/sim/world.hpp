@@ -48,7 +48,6 @@ struct Launcher {
   bool was_caught_up = false;
   landfall::LauncherId heir{};  ///< It has taken the pieces, though its answer may be lost.
   std::map<std::pair<int, int>, landfall::LauncherId> occupants{};  ///< By machine and node rank.
-  bool has_dead_disk = false;
 };
 
 struct Machine {
@@ -58,6 +57,7 @@ struct Machine {
   landfall::Vote vote_on_disk{};
   landfall::RunTrace trace{};
   bool has_seen_checkpoint = false;
+  bool has_dead_disk = false;
   bool vouches = false;
   bool is_slow = false;
   bool is_broken = false;  ///< Ranks fail on it as soon as they have joined.
