@@ -25,15 +25,18 @@ bool has_refused(const Job& job) {
   return job.launchers.back().status().cause.starts_with("this run has had a checkpoint");
 }
 
-TEST(Traces, OnAnyOneMachineKeepTheRunFromBeginningAfresh) {
-  for (int kept = 0; kept < 8; ++kept) {
-    Job job = job_with_a_checkpoint(7, 1);
-    for (int rank = 0; rank < 8; ++rank) job.kill(rank);
-    for (int rank = 0; rank < 8; ++rank) rank == kept ? job.boot_successor(rank) : job.boot(rank);
-    job.run_for(job.rules.patience + 10s);
-    EXPECT_TRUE(has_refused(job)) << kept;
-  }
+using OneTrace = testing::TestWithParam<int>;
+
+TEST_P(OneTrace, KeepsTheRunFromBeginningAfresh) {
+  const int kept = GetParam();
+  Job job = job_with_a_checkpoint(7, 1);
+  for (int rank = 0; rank < 8; ++rank) job.kill(rank);
+  for (int rank = 0; rank < 8; ++rank) rank == kept ? job.boot_successor(rank) : job.boot(rank);
+  job.run_for(job.rules.patience + 10s);
+  EXPECT_TRUE(has_refused(job));
 }
+
+INSTANTIATE_TEST_SUITE_P(OnAnyMachine, OneTrace, testing::Range(0, 8));
 
 TEST(Traces, OfARunWithoutACheckpointLeaveItsIdFree) {
   Job job(5, false, 2, 0);
