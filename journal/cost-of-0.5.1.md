@@ -28,3 +28,20 @@ OpenSHMEM's static variables are now [served by a thread of their PE](openshmem-
 | Put of 1 MiB and quiet, other node | 1,106 (687–1,170) | 868 (701–959) |
 
 Not timed: several cards, which now have a socket each; ordinary memory where Linux refuses copies by pid; and the preload's smaller rounds.
+
+## After the mends of the fabric's rings
+
+The same, with `--network none`, for `5818766e`. The host was busier, most of all in the first pair of runs.
+
+| Case | 0.5.0 | With the fixes |
+|---|---|---|
+| `alltoall`, 4×8, 8 KiB | 0.607 (0.582–0.679) | 0.645 (0.572–0.744) |
+| `alltoall`, 4×8, 64 KiB | 3.73 (3.35–4.40) | 3.60 (3.53–3.66) |
+| `alltoall`, 4×8, 256 KiB, `malloc` | 15.3 (14.5–16.8) | 16.0 (15.0–20.3) |
+| `alltoall`, 4×8, 8 KiB, fabric over `tcp` | 0.843 (0.815–0.977) | 0.943 (0.905–0.960) |
+| `alltoall`, 64×16, 8 KiB | 566 (541–612) | 543 (532–591) |
+| `put`, 4×8, 8 KiB | 0.812 (0.746–0.979) | 0.752 (0.661–0.809) |
+| `barrier`, 4×8 | 0.072 (0.059–0.073) | 0.066 (0.064–0.067) |
+| `allreduce`, 4×8, 8 bytes | 0.071 (0.065–0.250) | 0.069 (0.069–0.072) |
+| `allreduce`, 4×8, 256 bytes | 0.067 (0.066–0.098) | 0.095 (0.089–0.102) |
+| `allreduce`, 4×8, 1 KiB | 0.093 (0.091–0.093) | **0.153 (0.144–0.155)** |

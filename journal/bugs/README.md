@@ -88,6 +88,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
 | [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
+| [starved-fault-tests-miss-their-times](starved-fault-tests-miss-their-times.md) | Three fault tests missed their times under TSan on starved cores |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [stopped-mpi-rank-shows-after-a-minute](stopped-mpi-rank-shows-after-a-minute.md) | Without the preload, a stopped MPI rank showed only after a minute |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
@@ -107,6 +108,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [eight-schedules-in-one-test-time-out](eight-schedules-in-one-test-time-out.md) | A test of eight simulated jobs ran out of time on busy cores |
 | [failing-pe-in-mpi-finalize-loses-its-output](failing-pe-in-mpi-finalize-loses-its-output.md) | A failing PE in `MPI_Finalize` lost its output and status under mpiexec |
 | [handler-after-mpi-finalize-is-cut](handler-after-mpi-finalize-is-cut.md) | A failing PE's exit handler was cut off after its `MPI_Finalize` |
 | [cached-listing-stays-in-colleagues-folder](cached-listing-stays-in-colleagues-folder.md) | On sshfs, listings of a colleague's folder still came from the cache |
