@@ -52,13 +52,13 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [long-mmap-holds-back-error](long-mmap-holds-back-error.md) | A long `mmap` holds back the error of a PE whose static variables a lane is writing |
 | [lossy-link-between-two-cuts-ends-job](lossy-link-between-two-cuts-ends-job.md) | Two short cuts of a lossy link counted as one |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | On a lossy path the error is late if dozens of small reductions are open |
-| [lost-last-output-counts-as-finished](lost-last-output-counts-as-finished.md) | Under `--hosts`, a run whose last output was lost counted as finished |
 | [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needed ended the job, after a mismatch on a dropped plan |
 | [member-with-output-server-takes-skipped-ones-state](member-with-output-server-takes-skipped-ones-state.md) | Beside an output server, a member got a skipped one's state |
 | [missing-page-holds-step](missing-page-holds-step.md) | A page that never comes holds its step without an error |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [move-harms-sound-job](move-harms-sound-job.md) | A move from a slow machine could end a job that would have finished |
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
+| [mpi-member-that-gives-up-behind-tee-counts-as-finished](mpi-member-that-gives-up-behind-tee-counts-as-finished.md) | Behind a pipe, an MPI member that gave up counted as finished |
 | [mpich-4-hangs-in-finalize](mpich-4-hangs-in-finalize.md) | MPICH 4 over UCX's TCP can hang in `MPI_Finalize` |
 | [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
 | [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
@@ -76,7 +76,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [plain-data-is-refused](plain-data-is-refused.md) | Some types without a pointer need `kIsPlainData` |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
 | [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that raced with its target's `mprotect` could kill that PE |
-| [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` had removed ended the job |
+| [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` has removed ends the job |
 | [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
 | [resumed-launcher-holds-back-errors](resumed-launcher-holds-back-errors.md) | After a suspension, one silent launcher held back all errors for 6 s |
@@ -95,7 +95,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unflushable-fortran-ends-sound-program](unflushable-fortran-ends-sound-program.md) | A checkpoint ends a sound Fortran program whose units it cannot flush |
 | [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
-| [unpacked-checkpoints-without-claims-are-not-refused](unpacked-checkpoints-without-claims-are-not-refused.md) | Checkpoints that are unpacked without their claims are not noticed |
+| [unpacked-checkpoints-without-claims-are-not-refused](unpacked-checkpoints-without-claims-are-not-refused.md) | Checkpoints that were unpacked without their claims were not noticed |
 | [unseen-server-death-counts-as-finished](unseen-server-death-counts-as-finished.md) | A run counts as finished if its output server dies unseen |
 | [until-done-reruns-for-a-running-neighbour](until-done-reruns-for-a-running-neighbour.md) | `until_done.sbatch` queued a finished run again for a neighbour |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
@@ -108,6 +108,15 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [cut-fortran-file-packed-elsewhere-is-confirmed](cut-fortran-file-packed-elsewhere-is-confirmed.md) | A checkpoint passed a cut Fortran file that another machine had moved |
+| [failed-fstat-hides-lost-fortran-output](failed-fstat-hides-lost-fortran-output.md) | A failed `fstat` hid lost Fortran output |
+| [link-to-one-checkpoint-begins-afresh](link-to-one-checkpoint-begins-afresh.md) | A job began afresh inside a link to one checkpoint |
+| [lost-last-output-behind-filter-counts-as-finished](lost-last-output-behind-filter-counts-as-finished.md) | A run whose filter lost its last output counted as finished |
+| [lost-last-output-counts-as-finished](lost-last-output-counts-as-finished.md) | Under `--hosts`, a run whose last output was lost counted as finished |
+| [member-with-output-server-never-counts-as-finished](member-with-output-server-never-counts-as-finished.md) | A member with an output server never counted as finished |
+| [next-mpi-member-kills-filter-with-checkpointed-output](next-mpi-member-kills-filter-with-checkpointed-output.md) | A failure in the next MPI program killed the filter with a finished member's output |
+| [output-server-makes-late-failure-rerun-model](output-server-makes-late-failure-rerun-model.md) | An output server made a late failure run the model again |
+| [stopped-mpi-rank-hangs-job-with-restarts-or-hosts](stopped-mpi-rank-hangs-job-with-restarts-or-hosts.md) | A stopped MPI rank hung a job with restarts or several launchers |
 | [eight-schedules-in-one-test-time-out](eight-schedules-in-one-test-time-out.md) | A test of eight simulated jobs ran out of time on busy cores |
 | [failing-pe-in-mpi-finalize-loses-its-output](failing-pe-in-mpi-finalize-loses-its-output.md) | A failing PE in `MPI_Finalize` lost its output and status under mpiexec |
 | [handler-after-mpi-finalize-is-cut](handler-after-mpi-finalize-is-cut.md) | A failing PE's exit handler was cut off after its `MPI_Finalize` |
