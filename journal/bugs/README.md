@@ -25,6 +25,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
 | [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
 | [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s |
+| [fixed-ports-collide-behind-a-gap](fixed-ports-collide-behind-a-gap.md) | Under `--port`, a job collided with a later one once an earlier one had left |
 | [fortran-compiler-passes-wrong-elements](fortran-compiler-passes-wrong-elements.md) | gfortran gives a procedure other elements than the argument names |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
 | [fortran-kept-array-outlives-copy](fortran-kept-array-outlives-copy.md) | An `lf_array` is stale where gfortran leaves a pointer stale |
