@@ -88,6 +88,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [shmem-thread-loses-buffered-output](shmem-thread-loses-buffered-output.md) | A PE with another thread lost its Fortran and `ofstream` output |
 | [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
 | [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
+| [stale-trace-refuses-run-after-success](stale-trace-refuses-run-after-success.md) | A trace on a read-only disk refused the run after a success |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [starved-fault-tests-miss-their-times](starved-fault-tests-miss-their-times.md) | Three fault tests missed their times under TSan on starved cores |
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
@@ -109,6 +110,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [follower-with-dead-disk-ends-job](follower-with-dead-disk-ends-job.md) | A follower whose disk had failed left, though the others had the votes |
+| [read-only-disk-erases-vote-and-trace](read-only-disk-erases-vote-and-trace.md) | A successor on a read-only disk erased its vote and trace |
 | [cut-fortran-file-packed-elsewhere-is-confirmed](cut-fortran-file-packed-elsewhere-is-confirmed.md) | A checkpoint passed a cut Fortran file that another machine had moved |
 | [failed-fstat-hides-lost-fortran-output](failed-fstat-hides-lost-fortran-output.md) | A failed `fstat` hid lost Fortran output |
 | [link-to-one-checkpoint-begins-afresh](link-to-one-checkpoint-begins-afresh.md) | A job began afresh inside a link to one checkpoint |
