@@ -275,6 +275,7 @@ std::optional<bool> Outcome::judge_program(int rank, pid_t program) {
 }
 
 void Outcome::note_straggler(int rank) {
+  programs_.doubt_filters(rank);
   note_error(layout_.name_rank(rank) + " did not exit");
   const auto place = std::ranges::lower_bound(stragglers_, rank);
   if (place == stragglers_.end() || *place != rank) stragglers_.insert(place, rank);

@@ -410,11 +410,16 @@ bool Supervisor::is_unwatched(const Rank& rank) const {
 /// The other ranks would wait for it in MPI's calls, which have no deadline.
 void Supervisor::look_for_stopped_mpi(Time now) {
   std::map<int, pid_t> roots;
+  std::vector<pid_t> in_jobs;
   const bool looks = !is_paused_ && !outcome_.failed();
   for (const auto& [pid, rank] : running_) {
     if (looks && is_unwatched(rank)) roots[rank.number] = pid;
+    if (outcome_.is_in_a_job(rank.number)) in_jobs.push_back(gather_.joined_process(rank.number));
   }
-  if (!roots.empty() && is_stopped(::getppid())) roots.clear();
+  // A suspended job waits for no server. If it runs on elsewhere, its engines end it.
+  if (!roots.empty() &&
+      (is_stopped(::getppid()) || (!in_jobs.empty() && std::ranges::all_of(in_jobs, is_stopped))))
+    roots.clear();
   next_mpi_look_ = roots.empty() ? next_look_ : now + StoppedRanks::kLookPeriod;
   if (!pmi_) return;
   if (const auto found = stopped_ranks_.look(

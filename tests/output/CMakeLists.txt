@@ -35,14 +35,16 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   target_link_libraries(joining_model PRIVATE landfall PkgConfig::LATE_MPICH)
   add_executable(member_model member_model.c)
   target_link_libraries(member_model PRIVATE landfall PkgConfig::LATE_MPICH)
+  add_executable(suspended_model suspended_model.c)
+  target_link_libraries(suspended_model PRIVATE landfall PkgConfig::LATE_MPICH)
   add_restart_tests(mpi_endings LateFinalize AfterAJob OwnJobs LostHosts)
-  add_restart_tests(mpi_members Members)
+  add_restart_tests(mpi_members Members Suspensions)
   set_tests_properties(restart.mpi_endings.LateFinalize restart.mpi_endings.LostHosts
                        restart.mpi_endings.AfterAJob restart.mpi_endings.OwnJobs
-                       restart.mpi_members.Members
+                       restart.mpi_members.Members restart.mpi_members.Suspensions
                        PROPERTIES LABELS no-sanitizer PROCESSORS 2)
   set_property(TEST restart.mpi_endings.LateFinalize restart.mpi_endings.OwnJobs APPEND PROPERTY ENVIRONMENT
                MPI_PRELOAD=$<TARGET_FILE:landfall_mpi>)
-  set_property(TEST restart.mpi_members.Members APPEND PROPERTY ENVIRONMENT
+  set_property(TEST restart.mpi_members.Members restart.mpi_members.Suspensions APPEND PROPERTY ENVIRONMENT
                PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart)
 endif()

@@ -1,5 +1,9 @@
 """MPI programs in a script, some with an output server."""
 
+import os
+import signal
+import time
+
 from harness import BIN, LANDFALL, main, wait_for
 from test_exits import ExitTest
 from test_mpi_endings import MODEL, ON_ONE_MACHINE
@@ -53,6 +57,29 @@ class Members(ExitTest):
         self.need_statuses_within_scripts()
         job, = self.run_script(f"{MEMBER} none | cat; {LANDFALL} finished; echo answer $?")
         self.assertEqual(self.succeeds(job).count("answer 1"), 2, job.text)
+
+
+class Suspensions(ExitTest):
+    def assert_resumes(self, when, startup_timeout, pause):
+        job = self.launch(f"--nodes 2 --startup-timeout {startup_timeout}", *ON_ONE_MACHINE,
+                          BIN / "suspended_model", when)
+        job.await_text("ready", 2)
+        ranks = self.processes("suspended_model")
+        for pid in ranks:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(pause)
+        for pid in ranks:
+            self.assertNotIn("has been stopped", job.text)
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(0.5)  # The launcher looks in between.
+        self.touch("go")
+        self.succeeds(job)
+
+    def test_mpi_ranks_may_resume_one_by_one(self):
+        self.assert_resumes("after", "1h", pause=7)
+
+    def test_a_job_and_its_server_may_outlast_the_startup_timeout(self):
+        self.assert_resumes("within", "20s", pause=24)
 
 
 if __name__ == "__main__":

@@ -195,6 +195,13 @@ class HiddenEnds(ExitTest):
         self.succeeds(self.run_script(script))
         self.assertEqual(self.finished(), 0)
 
+    def test_so_does_one_that_the_launcher_ends(self):
+        job = self.launch(f"--nodes 2 --grace 10s --checkpoint-dir {self.dir}", "sh", "-c", f"""
+            if [ $LANDFALL_RANK = 0 ]; then {EXITER} main | (held=$(cat); touch held; sleep 600); fi
+            {EXITER} main || exit; until [ -e held ]; do sleep 0.05; done; exit 7""")
+        self.fails(job, "had to end rank 0", status=7)
+        self.assertEqual(self.finished(), 1)
+
     def test_unlike_a_failure_that_cannot_be_the_filters(self):
         for rest in "; false", f"| cat; {LANDFALL} finished; false":
             shutil.rmtree(self.dir, ignore_errors=True)

@@ -59,12 +59,14 @@ std::optional<StoppedRanks::Overdue> StoppedRanks::look(const std::map<int, pid_
     program = {
         process.pid,
         (has_stayed ? program.stopped : Duration{}) + (process.stopped ? kLookPeriod : Duration{}),
-        time_run};
+        has_stayed ? program.awaited : Duration{}, time_run};
     any_runs |= !process.stopped;
   }
   if (!any_runs) limit = limit_for_all;
-  for (const auto& [rank, program] : programs_) {
-    if (program.stopped >= std::max(limit, 2 * kLookPeriod)) return Overdue{rank, limit};
+  for (auto& [rank, program] : programs_) {
+    if (any_runs && program.stopped > Duration{}) program.awaited += kLookPeriod;
+    const Duration counted = any_runs ? program.awaited : program.stopped;
+    if (counted >= std::max(limit, 2 * kLookPeriod)) return Overdue{rank, limit};
   }
   return std::nullopt;
 }

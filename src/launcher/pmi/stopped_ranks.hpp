@@ -34,6 +34,7 @@ class StoppedRanks {
   struct MpiProgram {
     pid_t pid = 0;
     Duration stopped{};
+    Duration awaited{};          ///< The part of that in which another rank ran.
     std::uint64_t time_run = 0;  ///< It grows between two pauses, however short the gap.
   };
 
