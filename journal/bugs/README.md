@@ -110,6 +110,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [own-run-is-refused-as-two-after-copy-without-claims](own-run-is-refused-as-two-after-copy-without-claims.md) | One run's folder was refused as two after a copy without claims |
+| [stale-pieces-handed-back-starve-a-member](stale-pieces-handed-back-starve-a-member.md) | A spare handed obsolete pieces back, which starved a member |
 | [follower-with-dead-disk-ends-job](follower-with-dead-disk-ends-job.md) | A follower whose disk had failed left, though the others had the votes |
 | [read-only-disk-erases-vote-and-trace](read-only-disk-erases-vote-and-trace.md) | A successor on a read-only disk erased its vote and trace |
 | [cut-fortran-file-packed-elsewhere-is-confirmed](cut-fortran-file-packed-elsewhere-is-confirmed.md) | A checkpoint passed a cut Fortran file that another machine had moved |

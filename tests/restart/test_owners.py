@@ -362,6 +362,23 @@ class CopiesWithoutClaims(DiskTest):
         self.unpack("stored")
         self.assert_refuses("the files of two runs", "--nodes 3")
 
+    def test_a_mirror_of_a_run_that_has_moved_without_its_claims_resumes(self):
+        self.shifts(1)
+        shutil.copytree(self.dir, self.folder / "mirror")
+        self.archive("moved")
+        self.unpack("moved")
+        self.shifts(2, 3, 4)
+        self.unpack("mirror")
+        self.assert_restores(4)
+
+    def test_one_that_0_5_0_has_adopted_resumes(self):
+        shutil.copytree(SAMPLES / "format-1", self.dir, ignore=shutil.ignore_patterns("claim-*"))
+        shutil.copytree(SAMPLES / "format-1-adoption", self.dir, dirs_exist_ok=True)
+        text = self.run_saver("--nodes 3", "resize=5 resize=0@1 restore unfinished")
+        self.assertEqual(text.count("restored 8 whole"), 3, text)
+        self.shifts(9, options="--nodes 3")
+        self.assert_restores(9, "--nodes 3", 3)
+
 
 class Adoptions(DiskTest):
     def adopt(self, **variables):

@@ -46,7 +46,9 @@ bool is_of_own_past(const Key& key, const Claims& claims) {
   if (found == claims.end()) return true;
   const std::uint64_t run = found->second.run_or_id();
   const Claim& newest = claims.begin()->second;
-  return found->second.id == key.id &&
+  if (newest.lineage.contains({key.claim, key.id})) return true;
+  // In a copy without claims, 0.5.0 gave an adoption the number 1, which its checkpoints may have.
+  return (found->second.id == key.id || (key.claim == 1 && found->second.is_adoption())) &&
          (run == newest.run_or_id() || newest.superseded.contains(run));
 }
 

@@ -89,7 +89,8 @@ void Handover::follow_attempt(Time now) {
   if (!runs) {
     owed_places_.clear();
   } else if (std::exchange(tag_, status.tag) != status.tag) {
-    for (const auto& [place, bequests] : checkpoints_.ledger().list_surplus(status.history.place))
+    for (const auto& [place, bequests] :
+         checkpoints_.ledger().list_surplus(agreement_.plan().base, status.history.place))
       owed_places_.push_back(place);
     answered_at_ = now;
   } else if (!owed_places_.empty() && now - answered_at_ >= patience_) {
@@ -122,9 +123,10 @@ void Handover::advance() {
   if (due && !departure_) {
     const Ledger& ledger = checkpoints_.ledger();
     const int place = agreement_.status().history.place;
-    departure_ =
-        Departure{*due, due->second == 0 ? ledger.bequeath()
-                                         : ledger.list_surplus(place)[owed_places_.front()]};
+    departure_ = Departure{
+        *due, due->second == 0
+                  ? ledger.bequeath()
+                  : ledger.list_surplus(agreement_.plan().base, place)[owed_places_.front()]};
   }
   if (departure_) {
     if (!std::exchange(departure_->is_listed, true)) send_list(*departure_);

@@ -129,10 +129,11 @@ void Ledger::inherit(const std::vector<Bequest>& bequests) {
   }
 }
 
-std::map<int, std::vector<Bequest>> Ledger::list_surplus(int own_place) const {
+std::map<int, std::vector<Bequest>> Ledger::list_surplus(const Checkpoint& base,
+                                                         int own_place) const {
   std::map<int, std::vector<Bequest>> surplus;
   for (const auto& [key, entry] : entries_) {
-    if (key.second) continue;
+    if (key.second || entry.origin != base.origin()) continue;
     for (const auto& [maker, deposit] : entry.by_rank) {
       for (const HeldPiece& held : deposit) {
         const Homes& homes = entry.homes.at(held.piece.rank);

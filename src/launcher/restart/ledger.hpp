@@ -54,8 +54,8 @@ class Ledger {
   std::vector<Bequest> bequeath() const;
   /// Takes the pieces that it lacks, or whose copy here is damaged.
   void inherit(const std::vector<Bequest>& bequests);
-  /// The inherited pieces that have no home at `own_place`, by the places that they do belong to.
-  std::map<int, std::vector<Bequest>> list_surplus(int own_place) const;
+  /// The inherited pieces of `base` that have no home at `own_place`, by the places of their homes.
+  std::map<int, std::vector<Bequest>> list_surplus(const Checkpoint& base, int own_place) const;
   /// That place has taken its part of the surplus. Gives up what no other is owed, and returns it.
   Deposit note_handed_back(int place, const std::vector<Bequest>& bequests);
   /// Does nothing unless it holds that very copy.

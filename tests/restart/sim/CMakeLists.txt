@@ -87,7 +87,7 @@ add_test(NAME restart.simulator.leaving_lender
          COMMAND simulate-restarts --followers --shutdowns --seed 102836)
 
 add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp pace_test.cpp
-                              ending_test.cpp traces_test.cpp
+                              ending_test.cpp surplus_test.cpp traces_test.cpp
                               ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
 target_link_libraries(agreement_test PRIVATE landfall_attempts GTest::gtest_main)
 gtest_discover_tests(agreement_test TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST

@@ -104,11 +104,11 @@ TEST(Traces, GoAfterARestartThatLostNoLauncher) {
 }
 
 TEST(Records, GoOnlyIfAllLaunchersAreCancelled) {
-  for (const int cancelled : {2, 3}) {
+  for (const auto& [cancelled, is_slow] : {std::pair(2, false), {2, true}, {3, false}, {3, true}}) {
     Job job = job_with_a_checkpoint(2, 1);
     job.paused = cancelled;
     for (int rank = 0; rank < cancelled; ++rank) job.launchers[rank].note_shutdown();
-    job.run_for(1s);  // The spare has no ranks to wait for.
+    if (is_slow) job.run_for(1s);  // The spare has no ranks to wait for.
     for (const int rank : {0, 1}) fail_pair(job, rank);
     job.run_for(30s);
     ASSERT_TRUE(job.launchers[0].is_over());
