@@ -94,6 +94,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [step-timeout-brings-no-restart](step-timeout-brings-no-restart.md) | `--step-timeout` did not always restart a job that hung |
 | [stopped-mpi-rank-shows-after-a-minute](stopped-mpi-rank-shows-after-a-minute.md) | Without the preload, a stopped MPI rank showed only after a minute |
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
+| [suspended-job-with-output-server-is-ended](suspended-job-with-output-server-is-ended.md) | A suspended job with an output server was ended |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unflushable-fortran-ends-sound-program](unflushable-fortran-ends-sound-program.md) | A checkpoint ends a sound Fortran program whose units it cannot flush |
 | [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
@@ -110,6 +111,8 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [filter-ended-by-launcher-counts-as-finished](filter-ended-by-launcher-counts-as-finished.md) | A run counted as finished though the launcher had ended its filter |
+| [resumed-mpi-job-is-ended](resumed-mpi-job-is-ended.md) | A suspended MPI program was ended as it resumed |
 | [own-run-is-refused-as-two-after-copy-without-claims](own-run-is-refused-as-two-after-copy-without-claims.md) | One run's folder was refused as two after a copy without claims |
 | [stale-pieces-handed-back-starve-a-member](stale-pieces-handed-back-starve-a-member.md) | A spare handed obsolete pieces back, which starved a member |
 | [follower-with-dead-disk-ends-job](follower-with-dead-disk-ends-job.md) | A follower whose disk had failed left, though the others had the votes |
