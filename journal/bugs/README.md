@@ -20,6 +20,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can be late |
 | [dead-local-disk-loses-machine](dead-local-disk-loses-machine.md) | A machine whose `/var/tmp` had failed was lost at the next restart |
+| [discarded-fortran-file-before-join-ends-job](discarded-fortran-file-before-join-ends-job.md) | A cut Fortran file that was discarded before the join ends the job |
 | [dropped-plan-in-two-rounds-ends-job](dropped-plan-in-two-rounds-ends-job.md) | A dead link ends the job after a dropped plan whose vote has two rounds |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
@@ -77,6 +78,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [plain-data-is-refused](plain-data-is-refused.md) | Some types without a pointer need `kIsPlainData` |
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
 | [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that raced with its target's `mprotect` could kill that PE |
+| [read-only-disk-erases-vote-and-trace](read-only-disk-erases-vote-and-trace.md) | A successor on a read-only disk erased its vote and trace |
 | [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` has removed ends the job |
 | [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
@@ -111,12 +113,12 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [resumed-pair-lets-heir-restore-older-checkpoint](resumed-pair-lets-heir-restore-older-checkpoint.md) | A pair that resumed on a read-only disk let an heir restore an older checkpoint |
 | [filter-ended-by-launcher-counts-as-finished](filter-ended-by-launcher-counts-as-finished.md) | A run counted as finished though the launcher had ended its filter |
 | [resumed-mpi-job-is-ended](resumed-mpi-job-is-ended.md) | A suspended MPI program was ended as it resumed |
 | [own-run-is-refused-as-two-after-copy-without-claims](own-run-is-refused-as-two-after-copy-without-claims.md) | One run's folder was refused as two after a copy without claims |
 | [stale-pieces-handed-back-starve-a-member](stale-pieces-handed-back-starve-a-member.md) | A spare handed obsolete pieces back, which starved a member |
 | [follower-with-dead-disk-ends-job](follower-with-dead-disk-ends-job.md) | A follower whose disk had failed left, though the others had the votes |
-| [read-only-disk-erases-vote-and-trace](read-only-disk-erases-vote-and-trace.md) | A successor on a read-only disk erased its vote and trace |
 | [cut-fortran-file-packed-elsewhere-is-confirmed](cut-fortran-file-packed-elsewhere-is-confirmed.md) | A checkpoint passed a cut Fortran file that another machine had moved |
 | [failed-fstat-hides-lost-fortran-output](failed-fstat-hides-lost-fortran-output.md) | A failed `fstat` hid lost Fortran output |
 | [link-to-one-checkpoint-begins-afresh](link-to-one-checkpoint-begins-afresh.md) | A job began afresh inside a link to one checkpoint |

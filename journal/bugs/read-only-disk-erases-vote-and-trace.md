@@ -8,10 +8,9 @@
 
 **Fix.** The successor keeps its notes, and acts as if [its own disk had failed](dead-local-disk-loses-machine.md). It reads the copy under a shared lock that nobody else may hold. One that cannot be read counts as a record of any age.
 
-That alone would not save a pair, whose only vote is launcher 1's. So the old record also stands if the successor rejoins the other member, neither has accepted a plan since their attempt, and no third launcher was asked to be the heir.
-The record counts only beside a launcher that knows of that attempt, and the only one is in the new attempt too. The vote in `/dev/shm` tells whether a third was asked.
+**Open.** That does not save a pair, whose only vote is launcher 1's. A rule for it [was undone](resumed-pair-lets-heir-restore-older-checkpoint.md).
 
-**Cost.** A leaving member of a pair may write its vote once more.
+**Cost.** None.
 
-**Test.** `restart.traces.Crashes`: `test_of_a_disk_take_no_vote_from_a_successor` and `test_nor_its_trace`. `restart.Records.OnADeadDiskKeepNoSuccessorOut` and `OnADeadDiskDoNotDoForASuccessorIfAThirdWasTheHeir`.
+**Test.** `restart.traces.Crashes`: `test_of_a_disk_keep_no_successor_out` and `test_nor_its_trace`. `restart.Records.OnADeadDiskKeepNoSuccessorOut` and `OnADeadDiskDoNotDoForASuccessorIfAThirdWasTheHeir`.
 In `restart.simulator.dead_disks.*`, two of three successors now get the dead disk.

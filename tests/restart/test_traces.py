@@ -162,8 +162,8 @@ class Crashes(ReturnsTest):
         self.all_restore()
         self.assertIn("it goes on without", self.text)
 
-    def return_to_disks_that_are_read_only(self, *machines):
-        self.NODES, self.SPARES = 2, 0
+    def return_to_disks_that_are_read_only(self, *machines, nodes=2):
+        self.NODES, self.SPARES = nodes, 0
         self.start_job(words=1000)
         self.await_notes_on_disk(0, 1)
         self.kill_all(*machines)
@@ -171,8 +171,8 @@ class Crashes(ReturnsTest):
         self.addCleanup(subprocess.run, "umount --lazy /var/tmp".split(), check=True)
         self.boot_all(*self.line)
 
-    def test_of_a_disk_take_no_vote_from_a_successor(self):
-        self.return_to_disks_that_are_read_only(1)
+    def test_of_a_disk_keep_no_successor_out(self):
+        self.return_to_disks_that_are_read_only(1, nodes=3)
         self.all_restore()
 
     def test_nor_its_trace(self):

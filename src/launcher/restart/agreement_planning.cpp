@@ -188,7 +188,7 @@ void AttemptAgreement::accept(const AttemptPlan& plan) {
     return place_of(each.id()) >= 0 && each.ballot == plan_.ballot;
   };
   if (plan_.tag != self_.history.tag || !std::ranges::all_of(plan.members, has_only_run_the_last))
-    same_members_since_ = resumes_pair(plan) ? self_.vote.ran : plan.ballot;
+    same_members_since_ = plan.ballot;
   plan_ = plan;
   places_.assign(launchers(), -1);
   for (int place = 0; place < rules_.places; ++place) places_[plan.members[place].launcher] = place;

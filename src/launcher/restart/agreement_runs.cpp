@@ -144,7 +144,6 @@ void AttemptAgreement::inform_successor() {
   vote.roll = self_.roll->version();
   const bool leaves_pair = self_.is_leaving && last_members_.size() == 2;
   vote.proxy = leaves_pair ? last_members_[1 - history.place].incarnation : 0;
-  if (leaves_pair && self_.will.has_asked_other_than(vote.proxy)) vote.proxy = self_.incarnation;
 }
 
 /// A follower may have to take the word of coordinators that are as new as itself.

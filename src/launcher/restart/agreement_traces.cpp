@@ -33,18 +33,6 @@ const Roll& AttemptAgreement::roll_in_use() const {
   return loan_ && loan_->plan.tag == self_.tag ? loan_->plan.roll : plan_.roll;
 }
 
-/// Whether this launcher takes its predecessor's place beside the only other launcher that knows of
-/// their attempt. That is no change of members.
-bool AttemptAgreement::resumes_pair(const AttemptPlan& plan) const {
-  const Vote& vote = self_.vote;
-  if (rules_.places != 2 || self_.ballot != 0 || vote.run != plan.run || vote.ran == 0)
-    return false;
-  const Member& other = plan.members[1 - place_in(plan, self_.launcher)];
-  return vote.accepted == vote.ran && other.ballot == vote.ran &&
-         roster_[other.id()].status.history.ballot == vote.ran &&
-         (vote.proxy == 0 || vote.proxy == other.incarnation);
-}
-
 /// Attempts of the same members under the same roll are as good as one: a successor's vote counts
 /// only beside one of them, and each knows of all those attempts.
 bool AttemptAgreement::is_old_record_enough() const {

@@ -302,7 +302,6 @@ class AttemptAgreement {
   void keep_trace();
   void await_records();
   const Roll& roll_in_use() const;
-  bool resumes_pair(const AttemptPlan& plan) const;
   bool is_old_record_enough() const;
   bool are_recorded_votes_enough() const;
   void spare_followers();

@@ -27,9 +27,7 @@ struct Vote {
   std::uint32_t ran = 0;
   int restarts = 0;
   std::array<std::uint32_t, 2> roll{};  ///< The newest version that it knew.
-  /// The incarnation that may cast it too, as in Status::proxies. It is the leaver's own once that
-  /// has asked a third launcher to be its heir.
-  std::uint64_t proxy = 0;
+  std::uint64_t proxy = 0;  ///< The incarnation that may cast it too, as in Status::proxies.
 
   bool operator==(const Vote&) const = default;
 };

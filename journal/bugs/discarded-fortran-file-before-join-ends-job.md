@@ -1,0 +1,11 @@
+# A cut Fortran file that was discarded before the join ends the job
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A program filled its scratch disk, replaced or removed the file, and joined. Its first checkpoint failed in every attempt. It ran on 0.5.0.
+
+**Cause.** Failed writes are now [seen before the join too](output-lost-before-join-is-not-seen.md). Neither `status='replace'` nor another program's removal excuses one.
+
+**Open.** No fix was tried. The watch stays, since a checkpoint over lost output is worse.
+
+**Test.** `known.discarded-fortran-file-before-join-ends-job`.
