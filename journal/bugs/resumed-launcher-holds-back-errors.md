@@ -11,3 +11,5 @@
 **Cost.** None. A launcher that hears too few still waits, since it may have been replaced.
 
 **Test.** `restart.leavers.Sleepers`.
+
+**Also open.** A launcher that is paused again just after it wakes holds back its ranks' errors for as long. 0.5.0 does not. No fix was tried, and no test shows it.
