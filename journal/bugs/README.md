@@ -116,6 +116,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [resumed-pair-lets-heir-restore-older-checkpoint](resumed-pair-lets-heir-restore-older-checkpoint.md) | A pair that resumed on a read-only disk let an heir restore an older checkpoint |
 | [filter-ended-by-launcher-counts-as-finished](filter-ended-by-launcher-counts-as-finished.md) | A run counted as finished though the launcher had ended its filter |
 | [resumed-mpi-job-is-ended](resumed-mpi-job-is-ended.md) | A suspended MPI program was ended as it resumed |
+| [users-library-is-taken-for-mpi](users-library-is-taken-for-mpi.md) | A user's `libmpiom` was taken for MPI |
 | [own-run-is-refused-as-two-after-copy-without-claims](own-run-is-refused-as-two-after-copy-without-claims.md) | One run's folder was refused as two after a copy without claims |
 | [stale-pieces-handed-back-starve-a-member](stale-pieces-handed-back-starve-a-member.md) | A spare handed obsolete pieces back, which starved a member |
 | [follower-with-dead-disk-ends-job](follower-with-dead-disk-ends-job.md) | A follower whose disk had failed left, though the others had the votes |

@@ -8,4 +8,6 @@
 
 **Open.** No fix was tried. The watch stays, since a checkpoint over lost output is worse.
 
+**Not chosen.** To excuse a file that is replaced. A loop that replaces one snapshot and copies it away each time would then have a cut copy confirmed.
+
 **Test.** `known.discarded-fortran-file-before-join-ends-job`.

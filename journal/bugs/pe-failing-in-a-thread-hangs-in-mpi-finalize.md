@@ -8,4 +8,7 @@
 
 **Open.** No fix was tried.
 
+**Not chosen.** To arm it from the exit handler of `shmem_init`. A PE that still saves in a newer handler would not be known to exit, and would be ended.
+An `exit` of the library's own would come in time, but may set the attribute only under `MPI_THREAD_MULTIPLE`.
+
 **Test.** `known.pe-failing-in-a-thread-hangs-in-mpi-finalize`.

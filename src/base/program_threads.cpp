@@ -14,10 +14,12 @@
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <locale>
 #include <span>
 #include <sstream>
 #include <string_view>
 
+#include "base/elf_object.hpp"
 #include "base/watcher_thread.hpp"
 
 namespace landfall {
@@ -132,12 +134,27 @@ std::array<void*, 128> descriptor_of(pid_t thread) {
   return words_at<128>(list);
 }
 
+bool lies_beside_mpi_init(void* code) {
+  bool is_found = false;
+  ElfObject::for_each([&](const ElfObject& object) {
+    is_found |= object.contains(code) && object.definition("PMPI_Init") != nullptr;
+  });
+  return is_found;
+}
+
 /// Not its data: Open MPI's handles point there, and the program's threads hold them.
 bool is_in_mpi(void* code) {
-  static constexpr auto kPrefixes = std::to_array<std::string_view>(
-      {"libmpi", "libopen-", "mca_", "libpmi", "libucs", "libfabric", "libpsm"});
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"libopen-pal", "libopen-rte", "libopen-orte", "mca", "libpmi", "libpmix", "libucs",
+       "libfabric", "libpsm", "libpsmx"});
   const std::string file = library_of(code);
-  return std::ranges::any_of(kPrefixes, [&](auto prefix) { return file.starts_with(prefix); });
+  if (file.starts_with("libmpi.") || file.starts_with("libmpich.")) return true;
+  // No name tells a vendor's libmpi_cray from a user's libmpi_helpers.
+  if (file.starts_with("libmpi")) return lies_beside_mpi_init(code);
+  // A letter makes it another word, as in libpsmile.
+  return std::ranges::any_of(kNames, [&](std::string_view name) {
+    return file.starts_with(name) && !std::isalpha(file[name.size()], std::locale::classic());
+  });
 }
 
 /// A call of PMIx's sleeps until its event loop brings another process's answer. Its return address
