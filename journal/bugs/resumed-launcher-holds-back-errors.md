@@ -12,4 +12,9 @@
 
 **Test.** `restart.leavers.Sleepers`.
 
-**Also open.** A launcher that is paused again just after it wakes holds back its ranks' errors for as long. 0.5.0 does not. No fix was tried, and no test shows it.
+**Second fix.** A launcher that was paused again just after it woke held back its ranks' errors for all of that pause, since its hold had no end. The hold now ends 1 s after the launcher's lease.
+That second begins anew if the rank was paused too. The test is `unit.AnswerBoard`.
+
+**Its cost.** Such ranks flush their output even if they have been replaced, as they already do if their launcher does not wake at all.
+
+**What is left.** Their errors can still wait for `--silence` and 1 s. A shorter lease would let a replaced rank flush beside a launcher that is only slow.
