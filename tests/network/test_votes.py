@@ -15,14 +15,24 @@ class Votes(Switches):
 
 
 class DroppedPlan(Votes):
-    def test_needs_no_link_once_its_starter_has_the_mismatch(self):
+    def drop_behind_dead_link(self):
         self.start_voting("dropped")
         self.hosts[0].drop("input", "ip saddr 10.0.0.2")
         (self.folder / "go").touch()
         self.nodes[1].await_text("mismatch")
         time.sleep(6)
+
+    def test_needs_no_link_once_its_starter_has_the_mismatch(self):
+        self.drop_behind_dead_link()
         self.hosts[0].run("nft flush ruleset")
         (self.folder / "stop").touch()
+        self.finish_job()
+
+    def test_leaves_the_next_call_its_own_time_to_wait_for_the_link(self):
+        self.drop_behind_dead_link()
+        (self.folder / "stop").touch()
+        time.sleep(0.4)
+        self.hosts[0].run("nft flush ruleset")
         self.finish_job()
 
 

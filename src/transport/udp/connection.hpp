@@ -135,6 +135,9 @@ class Connection {
   /// For how long the oldest message has been on its way.
   Duration age_of_messages() const;
   Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }
+  /// The part of that which counts against the link. Call it regularly, so that it sees when a new
+  /// need begins.
+  Duration silence_in_need() const;
 
  private:
   void receive_piece(const Datagram& piece, const Arrival& arrival);
@@ -227,6 +230,7 @@ class Connection {
   bool is_waiting_ = false;      ///< For an acknowledgment, or for credit.
   bool is_starved_ = false;      ///< It has asked for credit,
   bool may_have_credit_ = true;  ///< and has had news or new work since.
+  mutable Time excused_at_{};    ///< When it was last seen to wait for nothing that is missed.
   struct {
     std::uint64_t sent = 0;
     std::uint32_t full_sent = 0;

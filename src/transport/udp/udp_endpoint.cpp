@@ -409,8 +409,8 @@ Unanswered UdpEndpoint::longest_wait() const {
   Unanswered longest;
   for (std::size_t i = 0; i < connections_.size(); ++i) {
     const Duration silence =
-        socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence();
-    if (silence != Duration{} && connections_[i]->stake() >= Stake::missed_vote)
+        socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence_in_need();
+    if (silence != Duration{})
       longest.keep_longer({socket_.now - silence, connections_[i]->peer()});
   }
   return longest;
