@@ -12,9 +12,6 @@
 
 **Test.** `restart.leavers.Sleepers`.
 
-**Second fix.** A launcher that was paused again just after it woke held back its ranks' errors for all of that pause, since its hold had no end. The hold now ends 1 s after the launcher's lease.
-That second begins anew if the rank was paused too. The test is `unit.AnswerBoard`.
+**Also open.** A launcher that is paused again just after it wakes holds back its ranks' errors for as long. 0.5.0 does not. No test shows it.
 
-**Its cost.** Such ranks flush their output even if they have been replaced, as they already do if their launcher does not wake at all.
-
-**What is left.** Their errors can still wait for `--silence` and 1 s. A shorter lease would let a replaced rank flush beside a launcher that is only slow.
+**Tried and undone.** Ending the hold 1 s after the launcher's lease bounds the delay. But the ranks of a replaced machine then get their error and flush stale output, which is worse than a late error.

@@ -17,7 +17,6 @@ namespace landfall {
 namespace {
 
 constexpr std::uint32_t kFailed = 1U << 31;
-constexpr Duration kTimeToWake = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -34,7 +33,7 @@ struct AnswerBoard::Header {
   std::atomic<bool> pes_finalize_mpi;
 
   std::atomic<bool> holds_errors;
-  std::atomic<Duration> lease;  ///< Zero if the launcher cannot be replaced.
+  std::atomic<Duration> allows_errors_until;  ///< Zero if the launcher cannot be replaced.
 };
 
 AnswerBoard::AnswerBoard(int fd) : fd_(fd) {
@@ -71,22 +70,19 @@ bool AnswerBoard::tells_to_end() const { return header_->tells_to_end; }
 
 void AnswerBoard::tell_to_end() { header_->tells_to_end = true; }
 
-void AnswerBoard::renew_lease(Duration until, bool holds_errors) {
-  header_->holds_errors = holds_errors;  // First, or a rank could see the new lease without it.
-  header_->lease = until;
+void AnswerBoard::allow_errors(std::optional<Duration> until) {
+  if (until) header_->allows_errors_until = *until;
+  header_->holds_errors = !until;
 }
 
 void AnswerBoard::await_leave_for_error() const {
-  for (Duration lapsed_for{}; lapsed_for < kTimeToWake;) {
-    const Duration lease = header_->lease;
-    const Duration now = time_since_boot();
-    const bool has_lapsed = lease != Duration() && lease < now;
-    if (!has_lapsed && !header_->holds_errors) return;
+  const Time launcher_is_awake = clock_now() + std::chrono::seconds(1);
+  const auto may_be_waking = [&] {
+    const Duration until = header_->allows_errors_until;
+    return until != Duration() && until < time_since_boot() && clock_now() < launcher_is_awake;
+  };
+  while (may_be_waking() || header_->holds_errors)
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
-    // A pause of the whole machine is no time in which the launcher could have woken.
-    const Duration slept = time_since_boot() - now;
-    lapsed_for = has_lapsed && slept < kTimeToWake ? lapsed_for + slept : Duration();
-  }
 }
 
 void AnswerBoard::post(std::string_view answer) {

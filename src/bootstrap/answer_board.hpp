@@ -38,10 +38,10 @@ class AnswerBoard {
   bool tells_to_end() const;
   void tell_to_end();
 
-  /// A launcher holds back its ranks' errors while it finds out whether it has been replaced, and
-  /// kills them if it has. Either word is good `until` a time_since_boot().
-  void renew_lease(Duration until, bool holds_errors);
-  /// Waits while errors are held. A launcher whose lease has lapsed gets a moment to wake.
+  /// Ranks get their job's error only while the launcher knows that it has not been replaced. With
+  /// nothing, it is finding out, and kills them if it has. `until` is a time_since_boot().
+  void allow_errors(std::optional<Duration> until);
+  /// Waits for that. A launcher that alone is paused holds it up only for a moment.
   void await_leave_for_error() const;
 
   void post(std::string_view answer);

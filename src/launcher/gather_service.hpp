@@ -42,7 +42,7 @@ class GatherService {
   /// Before the ranks get a signal to end, so that no Job that leaves for it counts as finished.
   void tell_to_end() { board_.tell_to_end(); }
 
-  void renew_lease(Duration until, bool holds_errors) { board_.renew_lease(until, holds_errors); }
+  void allow_errors(std::optional<Duration> until) { board_.allow_errors(until); }
   /// Whether the last job of a rank here has failed.
   bool has_halted() const { return !have_halted_.empty(); }
 

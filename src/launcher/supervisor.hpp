@@ -59,7 +59,7 @@ class Supervisor {
   }
   const Settings& settings() const { return settings_; }
   /// As in AnswerBoard.
-  void renew_lease(Duration until, bool holds_errors) { gather_.renew_lease(until, holds_errors); }
+  void allow_errors(std::optional<Duration> until) { gather_.allow_errors(until); }
   /// Also if the ranks compute, and have yet to get their error.
   bool has_job_failed() const { return outcome_.failed() || gather_.has_halted(); }
 

@@ -25,7 +25,7 @@ void AttemptFence::advance(Time now) {
     woke_at_.reset();
   const bool is_in_doubt = woke_at_.has_value();
   // A rank that gets its error exits, which flushes its buffers.
-  supervisor_.renew_lease(advanced_at_ + silence_, is_in_doubt);
+  supervisor_.allow_errors(is_in_doubt ? std::nullopt : std::optional(advanced_at_ + silence_));
 
   const bool is_lost = agreement_.is_replaced() ||
                        (!is_closing_ && pause_leavers(gap < silence_ ? gap : Duration()));
