@@ -266,6 +266,7 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [static-word-may-be-stored-twice](static-word-may-be-stored-twice.md) | A put to a static variable could store a word in parts, or twice |
 | [titles-are-taken-for-hosts](titles-are-taken-for-hosts.md) | A host file's row of titles was taken for hosts |
 | [trace-joins-job-of-another-rendezvous](trace-joins-job-of-another-rendezvous.md) | A trace's old addresses led to another job |
+| [new-call-inherits-silence-of-spent-vote](new-call-inherits-silence-of-spent-vote.md) | A call just after a link came back ended the job |
 | [unacknowledged-vote-of-finished-step-ends-job](unacknowledged-vote-of-finished-step-ends-job.md) | A dead link ended the job while all ranks computed, over a vote that had arrived |
 | [unheard-farewell-holds-launcher](unheard-farewell-holds-launcher.md) | A launcher waited out the start-up timeout for one that had exited |
 | [unnamed-job-restarts-from-step-0](unnamed-job-restarts-from-step-0.md) | An unnamed job whose checkpoints were lost restarted from step 0 without an error |

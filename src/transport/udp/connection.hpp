@@ -135,9 +135,10 @@ class Connection {
   /// For how long the oldest message has been on its way.
   Duration age_of_messages() const;
   Duration silence() const { return is_waiting_ ? path().silence(socket_.now) : Duration{}; }
-  /// The part of that which counts against the link. Call it regularly, so that it sees when a new
-  /// need begins.
-  Duration silence_in_need() const;
+  /// The part of that which counts against the link. A new need inherits at most `inherited` from
+  /// votes that nobody missed, since the link may be back. Call it regularly, so that it sees
+  /// those.
+  Duration silence_in_need(Duration inherited) const;
 
  private:
   void receive_piece(const Datagram& piece, const Arrival& arrival);

@@ -38,14 +38,14 @@ Stake Connection::stake() const {
   return outbox_.all_of(is_needless) ? highest : Stake::needed;
 }
 
-/// A new call does not inherit the silence of votes that nobody missed: the link may be back.
-Duration Connection::silence_in_need() const {
+Duration Connection::silence_in_need(Duration inherited) const {
   const Duration whole = silence();
   if (whole == Duration{}) return whole;
   const Stake highest = stake();
   if (highest == Stake::missed_vote) return whole;
-  if (highest != Stake::needed) excused_at_ = socket_.now;
-  return std::min(whole, socket_.now - excused_at_);
+  if (highest == Stake::needed) return std::min(whole, socket_.now - excused_at_ + inherited);
+  excused_at_ = socket_.now;
+  return {};
 }
 
 Duration Connection::age_of_messages() const {

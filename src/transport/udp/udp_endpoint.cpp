@@ -406,10 +406,11 @@ Time UdpEndpoint::deadline() const {
 }
 
 Unanswered UdpEndpoint::longest_wait() const {
+  const Duration inherited = node_.job.silence / 3;  // The rest is the time that P7 promises.
   Unanswered longest;
   for (std::size_t i = 0; i < connections_.size(); ++i) {
     const Duration silence =
-        socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence_in_need();
+        socket_.deadlines[i] == kNever ? Duration{} : connections_[i]->silence_in_need(inherited);
     if (silence != Duration{})
       longest.keep_longer({socket_.now - silence, connections_[i]->peer()});
   }
