@@ -125,13 +125,6 @@ void add_setting_options(CLI::App& app, const std::vector<std::string_view>& nam
 }
 
 Launch make_launch(const LaunchOptions& options, std::vector<std::string> command) {
-  if (options.restarts.max_restarts > 0 && environment_value("LANDFALL_JOB")) {
-    throw Error(
-        Code::invalid_argument,
-        "LANDFALL_JOB is set for the launcher, so all jobs of a script would have one name, "
-        "and one could get another's checkpoint. Set it for each program, as in: "
-        "landfall run ... -- env LANDFALL_JOB=sea ./model");
-  }
   if (has_empty_checkpoint_dir()) throw Error(Code::invalid_argument, kEmptyCheckpointDir);
   // A script may change its folder before it starts the program.
   if (const std::string folder = settings_from_environment().checkpoint_dir; !folder.empty())

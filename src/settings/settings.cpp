@@ -124,8 +124,8 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      "This machine's rack or chassis; a checkpoint's two copies lie in different ones (default: "
      "half the job apart)",
      [](Settings& s, Text text) { s.failure_domain = text; }},
-    {"LANDFALL_JOB", nullptr, "NAME", "",
-     "The name that a job's checkpoints belong to; each job of a script needs its own",
+    {"LANDFALL_JOB", "--job", "NAME", "",
+     "The name that the job's checkpoints belong to; each job of a script needs its own",
      [](Settings& s, Text text) { s.job = parse_job_name(text); }},
     {"LANDFALL_RERUN", nullptr, "on|off", "off",
      "Let a job go on from its last checkpoint even if it had left in good order",

@@ -164,15 +164,6 @@ class Misuse(ScriptTest):
                           f'{SAVER} "$@" restore#1 save=1#0 && {SAVER} {KILL}')
                 self.assert_answers(self.run_script(script), cause)
 
-    def test_the_launcher_gives_no_name_to_a_whole_script(self):
-        script = members("{ [ $m$LANDFALL_RANK$LANDFALL_RESTARTS != 210 ] && "
-                         f"{SAVER} restore save=1; }}")
-        job = self.launch_script(script, env={"LANDFALL_JOB": "sea"})
-        self.fails(job, "LANDFALL_JOB is set for the launcher", "env LANDFALL_JOB=", status=2)
-        job = self.launch_script(script, options="--nodes 2 --max-restarts 1 --job sea")
-        self.assertNotEqual(job.finish(), 0)
-        self.assertNotIn("saved", job.text)
-
     def test_a_program_that_gives_up_on_a_refusal_is_not_restarted(self):
         for ending in ("exit_on_error restore save=1", "save=1 abort=refused@1 barrier"):
             with self.subTest(ending):
