@@ -8,7 +8,7 @@ function(plant name)
   set_target_properties(planted_${name} PROPERTIES
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   # The copies define every symbol of their originals, so the linker leaves those in the archives.
-  target_link_libraries(planted_${name} PRIVATE simulator)
+  target_link_libraries(planted_${name} PRIVATE simulator simulator_main)
   target_include_directories(planted_${name} PRIVATE .)
   target_compile_options(planted_${name} PRIVATE -Wno-unused)
   while(ARG_EDITS)

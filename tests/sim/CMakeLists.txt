@@ -1,15 +1,18 @@
 find_package(CLI11 REQUIRED)
 
 # The programs of tests/planted link the same objects.
-add_library(simulator OBJECT campaign.cpp data_path_suites.cpp engine.cpp failure_judge.cpp letter_judge.cpp main.cpp
+add_library(simulator OBJECT campaign.cpp data_path_suites.cpp engine.cpp failure_judge.cpp letter_judge.cpp
                              network.cpp hearing.cpp idle_talk.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp
                              cards.cpp card_suites.cpp)
 target_sources(simulator PRIVATE directed_suites.cpp fabric.cpp fabric_suites.cpp known_bug_suites.cpp)
-target_link_libraries(simulator PUBLIC landfall_lane landfall_progress PRIVATE CLI11::CLI11)
+target_link_libraries(simulator PUBLIC landfall_lane landfall_progress)
+target_include_directories(simulator INTERFACE .)
+add_library(simulator_main OBJECT main.cpp)
+target_link_libraries(simulator_main PRIVATE simulator CLI11::CLI11)
 
 add_executable(simulate)
-target_link_libraries(simulate PRIVATE simulator)
+target_link_libraries(simulate PRIVATE simulator simulator_main)
 
 # Runs the first seeds of a suite, in shards of one process each.
 function(add_simulation suite shards seeds_per_shard)

@@ -1,5 +1,7 @@
 #include "network.hpp"
 
+#include "director.hpp"
+
 namespace landfall::sim {
 namespace {
 
@@ -86,6 +88,10 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
                        (is_rank ? idle_talk_ : tellers_idle_talk_).includes(datagram);
   note_loss(cut, header.kind, is_idle);
   if (cut != nullptr || dice.chance(weather.loss)) return stage_.record("  lost");
+  const Director::Fate fate = stage_.director != nullptr
+                                  ? stage_.director->on_send(from, to, datagram)
+                                  : Director::Fate::pass;
+  if (fate == Director::Fate::drop) return stage_.record("  dropped by the director");
   if (std::cmp_greater(datagram.size() + kIpAndUdpHeaders, weather.path_mtu))
     return stage_.record("  too large");
   const std::optional<Time> crossed = cross_uplink(from, to, datagram.size());
@@ -100,6 +106,12 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
     packet.insert(packet.end(), part.begin(), part.end());
   }
   Socket& socket = is_rank ? *rank_sockets_[datagram.peer] : *sockets_[to][thread];
+  if (fate == Director::Fate::hold) {
+    stage_.record("  held by the director");
+    return stage_.director->hold([this, &socket, packet = std::move(packet)] {
+      socket.post(stage_.now() + stage_.scenario.weather.delay, packet);
+    });
+  }
   Time arrival = *passed + weather.delay;
   if (from == 0) arrival = pass_port(outward_, weather.slow_rate_out, arrival, datagram.size());
   if (to == 0 && overflows_port(arrival, datagram.size()))

@@ -1,5 +1,6 @@
 #include "rank.hpp"
 
+#include "director.hpp"
 #include "failure/obituary.hpp"
 
 namespace landfall::sim {
@@ -135,6 +136,9 @@ bool Rank::attempt(const Instruction& instruction) {
   const int call = instruction.subject;
   switch (instruction.type) {
     case Type::think:
+      if (instruction.subject != 0)
+        return stage_.director->has_given(instruction.subject) ||
+               retry_after(instruction.value * 1us);
       return attempt_.posted++ != 0 || retry_after(instruction.value * 1us);
     case Type::flush_all:
       if (!one_sided_.is_all_flushed()) return false;

@@ -98,7 +98,7 @@ struct Chatter {
 
 struct Instruction {
   enum class Type : std::uint8_t {
-    think,  ///< For `value` microseconds.
+    think,  ///< For `value` microseconds, and again until its cue: see Director.
     flush_all,
     fence_all,
     // The subject is a call.

@@ -29,6 +29,8 @@ struct Stretch {
 
 using StretchesByLink = std::map<std::pair<int, int>, std::vector<Stretch>>;
 
+class Director;
+
 /// What all the actors of one schedule share.
 class Stage : public Scheduler {
  public:
@@ -65,6 +67,7 @@ class Stage : public Scheduler {
 
   const Scenario& scenario;
   Dice dice;
+  Director* director = nullptr;  ///< Null unless the schedule is directed.
   /// By Fault::link(): the stretches in which a dead link kept losing more than heartbeats and
   /// alarms.
   StretchesByLink link_losses;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "director.hpp"
 #include "rank.hpp"
 
 namespace landfall::sim {
@@ -44,10 +45,10 @@ JobMap map_of(const Scenario& scenario, const Script& script) {
 /// A whole job: its engines, ranks and network, and the faults that wait for their moment.
 class World final : Actor {
  public:
-  World(const Scenario& scenario, bool traced)
+  World(const Scenario& scenario, bool traced, Director* director)
       : Actor(kUnharmed),
         stage_(scenario, traced),
-        script_(write_script(scenario)),
+        script_(director != nullptr ? director->script() : write_script(scenario)),
         job_(map_of(scenario, script_)),
         queues_(job_.ranks * sizeof(RankQueues)),
         memory_(job_.ranks * script_.memory_bytes()),
@@ -63,6 +64,10 @@ class World final : Actor {
       ranks_.emplace_back(stage_, script_, judges_, job_, engine, network_, heaps_, rank).on_enter =
           [this](int call) { last_call_ = std::max(last_call_, call); };
     }
+    if (director == nullptr) return;
+    stage_.director = director;
+    director->begin({&stage_, [this](const Fault& fault) { strike(fault); },
+                     [this](int node) -> const NodeStatus& { return engines_[node].status(); }});
   }
 
   Outcome play() {
@@ -188,6 +193,7 @@ class World final : Actor {
 
   void on_moment(int node) {
     judges_.failures.look_at(node, engines_[node].status());
+    if (stage_.director != nullptr) stage_.director->on_moment();
     if (pending_.empty()) return;
     alarmed_ = alarmed_ || engines_[node].status().halt.load() != 0;
     Fault& fault = pending_.front();
@@ -253,6 +259,8 @@ class World final : Actor {
 
 }  // namespace
 
-Outcome simulate(const Scenario& scenario, bool traced) { return World(scenario, traced).play(); }
+Outcome simulate(const Scenario& scenario, bool traced, Director* director) {
+  return World(scenario, traced, director).play();
+}
 
 }  // namespace landfall::sim

@@ -4,6 +4,8 @@
 
 namespace landfall::sim {
 
+class Director;
+
 /// What happened in one schedule.
 struct Outcome {
   std::string violation;     ///< Empty if every promise held.
@@ -28,6 +30,6 @@ struct Outcome {
 };
 
 /// Plays one schedule. The same scenario always gives the same outcome.
-Outcome simulate(const Scenario& scenario, bool traced = false);
+Outcome simulate(const Scenario& scenario, bool traced = false, Director* director = nullptr);
 
 }  // namespace landfall::sim
