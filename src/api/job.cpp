@@ -25,7 +25,6 @@ thread_local bool ignores_signal = false;
 
 Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
   auto* const hook = dynamic_cast<WaitingHook*>(bootstrap.get());  // The session keeps it.
-  note_next_job();
   has_last_job_left = false;
   const auto registration = std::make_shared<Registration>(*bootstrap);
   const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), heap);
@@ -46,7 +45,7 @@ Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
   return Team(std::make_shared<Team::State>(session, detector, kWorldContext, everybody));
 }
 
-RunEnd agree_on_end(Team::State& world, const Registration& registration) {
+RunEnd agree_on_end(Team::State& world, const Registration& registration, bool has_checkpoints) {
   const bool was_told = !std::exchange(ignores_signal, false) && launcher_has_told_to_end();
   auto worst =
       static_cast<std::uint64_t>(judge_end({.have_left = true,
@@ -57,8 +56,13 @@ RunEnd agree_on_end(Team::State& world, const Registration& registration) {
               .reduction = Reduction::max,
               .bytes = sizeof worst},
              std::as_writable_bytes(std::span(&worst, 1)));
-  tell_launcher(kJobEndsRequest, {std::to_string(worst), registration.may_rerun() ? "1" : "0"});
-  return static_cast<RunEnd>(worst);
+  const auto end = static_cast<RunEnd>(worst);
+  Fields news{std::to_string(worst)};
+  if (has_checkpoints || end == RunEnd::stopped)
+    news.insert(news.end(), {registration.checkpoint_dir(), registration.name()});
+  tell_launcher(kJobEndsRequest, std::move(news));
+  if (has_checkpoints && !registration.checkpoint_dir().empty()) guard_exit_status();
+  return end;
 }
 
 /// For a program that cannot learn of its job's failure. The next attempt would repeat whatever it
@@ -143,7 +147,8 @@ void Job::leave() {
   }
   try {
     if (session_->registration->has_launcher()) watch_exit_status();
-    const RunEnd end = agree_on_end(*world_.state_, *session_->registration);
+    const bool has_checkpoints = session_->checkpoints && session_->checkpoints->is_of_the_run();
+    const RunEnd end = agree_on_end(*world_.state_, *session_->registration, has_checkpoints);
     if (session_->checkpoints) session_->checkpoints->end(end == RunEnd::finished);
     tell_launcher(kLastVoteRequest);
     // A vote counts even if its rank has died since. This one shows that all have outlived the
@@ -151,7 +156,6 @@ void Job::leave() {
     world_.state_->vote({.operation = Operation::leave});
   } catch (const Error& error) {
     abort(error.what());  // There is no way back for a rank that others know to be leaving.
-    if (session_->checkpoints) session_->checkpoints->revoke_end();
     throw;
   }
   session_->registration->left();

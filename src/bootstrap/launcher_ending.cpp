@@ -12,6 +12,7 @@
 #include "bootstrap/packet.hpp"
 #include "landfall/pe.hpp"
 #include "settings/settings.hpp"
+#include "settings/units.hpp"
 
 namespace landfall {
 
@@ -25,7 +26,7 @@ void tell_launcher(const char* kind, Fields arguments) {
     send_patiently(link->socket, pack_request(kind, std::move(arguments)), -1);
 }
 
-Fields ask_launcher(const char* kind, Duration patience, const std::function<void()>& check) {
+Fields ask_launcher(const char* kind, Duration patience) {
   constexpr Duration kTick = std::chrono::milliseconds(50);
   const auto link = find_link();
   std::array<int, 2> ends{};
@@ -39,7 +40,6 @@ Fields ask_launcher(const char* kind, Duration patience, const std::function<voi
       if (!packet) return answers;
       answers.push_back(std::move(packet->bytes));
     }
-    if (check) check();
   }
   return answers;
 }
@@ -70,7 +70,11 @@ bool launcher_has_told_to_end() {
   return link && AnswerBoard(link->board).tells_to_end();
 }
 
-bool has_last_program_finished() {
+std::uint64_t own_line() {
+  return parse_count(environment_value(kLineVariable).value_or("0"), 0, UINT64_MAX);
+}
+
+std::optional<Fields> ask_about_last_program() {
   const auto link = environment_value(kLinkVariable);
   if (!link) {
     throw Error(Code::invalid_argument,
@@ -85,7 +89,8 @@ bool has_last_program_finished() {
                 "cannot tell whether the program has finished, since it has neither joined a job "
                 "nor finalized MPI. Ask once after each program that does");
   }
-  return answers[0] == "1" && OutputReceipt().await();
+  if (answers[0] != "1" || !OutputReceipt().await()) return std::nullopt;
+  return Fields(answers.begin() + 1, answers.end());
 }
 
 }  // namespace landfall

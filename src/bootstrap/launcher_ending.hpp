@@ -1,6 +1,7 @@
 #pragma once
 
-#include <functional>
+#include <cstdint>
+#include <optional>
 
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
@@ -9,22 +10,23 @@
 
 namespace landfall {
 
-/// Fields: kind, rank, a RunEnd, 1 under LANDFALL_RERUN or else 0. All ranks of a Job have called
-/// leave, and agree on that end.
+/// A hash of what `landfall run` was told to run.
+inline constexpr const char* kLineVariable = "LANDFALL_LINE";
+
+/// Fields: kind, rank, a RunEnd. All ranks of a Job have called leave, and agree on that end. If it
+/// has checkpoints or has stopped, its folder and its name follow.
 inline constexpr const char* kJobEndsRequest = "job ends";
+/// Fields: kind, rank. This line has finished the rank's job before. The rank waits to be killed.
+inline constexpr const char* kRepeatRequest = "repeat";
 /// Fields: kind, rank. It casts its last vote, after which the others may leave without it.
 inline constexpr const char* kLastVoteRequest = "last vote";
 /// Fields: kind, rank. A socket is attached, for a packet if the run has a restart left.
 inline constexpr const char* kMayRestartRequest = "may restart";
-/// Fields: kind, rank, an encoded FinishedMark.
-inline constexpr const char* kMarksRequest = "marks";
-/// Fields: kind, rank. Another Job uses the disk, so the marks so far stay whatever happens. A
-/// socket is attached, for those that the rank is to confirm.
-inline constexpr const char* kKeepsMarksRequest = "keeps marks";
 /// Fields: kind, rank. The sender has called leave, and is at the end of exit(0).
 inline constexpr const char* kExitsWellRequest = "exits well";
 /// Fields: kind, rank. A socket is attached, for 1 if the rank's last program has finished, 0 if
-/// it has not, or ? if the launcher has not heard of it.
+/// it has not, or ? if the launcher has not heard of it. After 1 comes a packet for
+/// each of its jobs on disk, with the folder and the name.
 inline constexpr const char* kHasFinishedRequest = "has finished";
 /// Fields: kind, rank, the error that has ended a Job with a Bootstrap of the program's own.
 inline constexpr const char* kOwnReportRequest = "own report";
@@ -37,14 +39,17 @@ inline constexpr const char* kEndsItselfRequest = "ends itself";
 std::string pack_request(const char* kind, Fields arguments);
 /// Does nothing unless this process is a rank of `landfall run`.
 void tell_launcher(const char* kind, Fields arguments = {});
-/// The same for a request with a socket. Gives what comes on that within `patience`. `check` is
-/// called during the wait, and may throw.
-Fields ask_launcher(const char* kind, Duration patience, const std::function<void()>& check = {});
+/// The same for a request with a socket. Gives what comes on that within `patience`.
+Fields ask_launcher(const char* kind, Duration patience);
 
 /// Whether `landfall run` has given this machine's ranks a signal to end.
 bool launcher_has_told_to_end();
 
-/// For a rank's script. Throws Error unless `landfall run` has started it, and answers.
-bool has_last_program_finished();
+/// As in kLineVariable, or 0.
+std::uint64_t own_line();
+
+/// For a rank's script. Gives its packed jobs if the last program has finished. Throws Error unless
+/// `landfall run` has started it, and answers.
+std::optional<Fields> ask_about_last_program();
 
 }  // namespace landfall

@@ -149,8 +149,7 @@ std::optional<std::uint64_t> Checkpoints::step_on_disk() {
 bool Checkpoints::wait_for_disk() { return disk_ && confirmed_ && disk_->wait(*confirmed_); }
 
 void Checkpoints::end(bool is_finished) noexcept {
-  // A Job that could not restore the run's checkpoint has not finished that run.
-  if (disk_) disk_->end(is_finished && (confirmed_ || disk_->has_found_nothing()));
+  if (disk_) disk_->end(is_finished && is_of_the_run());
 }
 
 void Checkpoints::catch_up() {

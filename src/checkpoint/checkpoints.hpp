@@ -25,12 +25,10 @@ class Checkpoints {
   std::vector<std::size_t> saved_sizes();
   std::optional<std::uint64_t> step_on_disk();
   bool wait_for_disk();
+  /// False for a Job that could not restore the run's checkpoint, and so has not ended that run.
+  bool is_of_the_run() const { return confirmed_ || (disk_ && disk_->has_found_nothing()); }
   /// Not collective. Once the job is over, waits for the last checkpoint to reach the disk.
   void end(bool is_finished) noexcept;
-  /// The job has failed, so its folder must not say that it has finished.
-  void revoke_end() noexcept {
-    if (disk_) disk_->revoke_end();
-  }
 
  private:
   /// Room for one checkpoint.

@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <unistd.h>
 
 #include "base/format.hpp"
 #include "base/log.hpp"
-#include "checkpoint/exit_status.hpp"
+#include "bootstrap/launcher_ending.hpp"
 
 namespace landfall {
 namespace {
@@ -22,6 +23,12 @@ std::array<std::uint64_t, 2> draw_addresses(const Job& job) {
                        reinterpret_cast<const unsigned char*>(&node), sizeof node,
                        reinterpret_cast<const unsigned char*>(secret.data()), sizeof secret);
   return addresses;
+}
+
+/// Nothing of a finished run may be done twice, not even what the program does about an error.
+[[noreturn]] void await_kill() {
+  tell_launcher(kRepeatRequest);
+  for (;;) ::pause();
 }
 
 bool may_pass(const WriterLine::Answer& answer) {
@@ -42,8 +49,6 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
       holder_(holder),
       together_(std::move(together)),
       aside_(memory) {
-  if (has_watched_marks()) holder.flush();  // The results of the jobs that are about to count.
-  keep_watched_marks(settings_.silence, [&] { job.check(); });
   int local_ranks = 0;
   for (int rank = 0; rank < job.size(); ++rank) {
     if (job.node_of(rank) != job.node()) continue;
@@ -106,6 +111,7 @@ void DiskCopies::open(Purpose purpose) {
   if (purpose == Purpose::save) view_ = disk::kNoViewYet;
   bool is_claimed = false;
   together_([&] { is_claimed = job_.rank() == 0 && claim(purpose); });
+  if (on_any_rank(is_repeat_)) await_kill();
   awaits_claim_ = on_any_rank(job_.rank() == 0 && line_->owes_answer());
   share_view();
   if (on_any_rank(is_claimed)) check_nodes(purpose != Purpose::resume_from_memory);
@@ -161,6 +167,11 @@ bool DiskCopies::claim(Purpose purpose) {
   if (answer.kind == disk::kRefused && answer.values.size() > 1) {
     const InputMark stored{number_at(answer.values, 1), number_at(answer.values, 2)};
     if (input_.matches(stored)) answer = ask(stored);
+  }
+  is_repeat_ = answer.kind == disk::kRepeated;
+  if (is_repeat_) {
+    log_line("{}", answer.values.at(0));
+    return false;
   }
   if (answer.kind.empty() && purpose == Purpose::load)
     give_up(describe_stall(patience) + " (--startup-timeout)");
@@ -335,24 +346,7 @@ bool DiskCopies::flush(std::uint64_t step) {
 }
 
 void DiskCopies::end(bool is_finished) noexcept {
-  if (std::exchange(has_ended_, true)) return;
-  try {
-    if (is_finished) {
-      const bool lacks_ranks = registration_.has_launcher() && registration_.job().empty();
-      watch_exit_status(
-          registration_.id(),
-          {registration_.checkpoint_dir(), registration_.name(), {job_.rank()}, lacks_ranks},
-          disk::patience_of(settings_));
-    }
-    is_marked_finished_ = is_finished;
-  } catch (const std::bad_alloc&) {
-    // The run can then be resumed, as if this rank had been killed.
-  }
-  line_->end(is_marked_finished_);
-}
-
-void DiskCopies::revoke_end() noexcept {
-  if (std::exchange(is_marked_finished_, false)) revoke_watched_marks();
+  if (!std::exchange(has_ended_, true)) line_->end(is_finished);
 }
 
 }  // namespace landfall

@@ -43,7 +43,6 @@ class DiskCopies {
   bool wait(const Offer& last);
   /// Not collective.
   void end(bool is_finished) noexcept;
-  void revoke_end() noexcept;
 
  private:
   bool on_any_rank(bool holds) const;
@@ -75,7 +74,7 @@ class DiskCopies {
   bool is_open_ = false;
   bool has_ended_ = false;
   bool has_found_nothing_ = false;
-  bool is_marked_finished_ = false;
+  bool is_repeat_ = false;
   bool is_checked_ = false;    ///< Whether check_nodes() has had its answer.
   bool awaits_claim_ = false;  ///< Node 0's writer has not answered kOpen.
   bool is_stalled_ = false;    ///< This rank has given up waiting for its writer.

@@ -3,47 +3,38 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <cstdio>
 #include <cstdlib>
-#include <mutex>
-#include <utility>
 
 #include "base/exit_handler.hpp"
+#include "base/log.hpp"
 #include "bootstrap/launcher_ending.hpp"
-#include "bootstrap/output_receipt.hpp"
+#include "bootstrap/launcher_link.hpp"
+#include "checkpoint/disk/finished_mark.hpp"
+#include "checkpoint/flush_output.hpp"
 
 namespace landfall {
 namespace {
 
-struct Watch {
-  std::mutex mutex;
-  disk::FinishedMarks marks;
-  disk::FinishedMarks kept;  ///< They count however the program ends, but are not confirmed yet.
-  Duration patience{};
-  bool has_gone_on = false;
-};
-
-std::atomic<pid_t> watched_process = 0;  // A forked child answers for none of its parent's marks.
+// A forked child answers for none of its parent's results.
+std::atomic<pid_t> watched_process = 0;
+std::atomic<pid_t> guarded_process = 0;
 std::atomic<bool> is_past_destructors = false;
 
-Watch& the_watch() {
-  // Never destroyed, since a static Job may end after the other statics.
-  static Watch& watch = *new Watch;
-  return watch;
+void secure_results() {
+  if (const auto loss = flush_output([] {})) throw Error(Code::startup, "the program " + *loss);
+  // The script that calls `landfall finish` can sync only its own machine.
+  if (!find_link()) disk::sync_results();
 }
 
 void handle_exit(int status, void* /*argument*/) noexcept try {
-  if (::getpid() != watched_process) return;
-  if (status % 256 != 0) revoke_watched_marks();
-  Watch& watch = the_watch();
-  const std::scoped_lock lock(watch.mutex);
-  if (status % 256 == 0) {
-    ::fcloseall();  // It flushes as exit() is about to. A kill in that would cut the results short.
-    tell_launcher(kExitsWellRequest);
-  }
-  std::erase_if(watch.marks, [](const auto& each) { return each.second.awaits_launcher; });
-  if (!watch.marks.empty() && OutputReceipt().await()) watch.kept.merge(watch.marks);
-  disk::confirm(std::exchange(watch.kept, {}), watch.patience);
+  if (::getpid() != watched_process || status % 256 != 0) return;
+  if (::getpid() == guarded_process) secure_results();
+  ::fcloseall();  // It flushes as exit() is about to. A kill in that would cut the results short.
+  tell_launcher(kExitsWellRequest);
+} catch (const Error& error) {
+  log_line("the run has not finished, since its results may be lost: {}", error.what());
+  ::fcloseall();
+  std::_Exit(EXIT_FAILURE);
 } catch (const std::bad_alloc&) {
   // The launcher goes by the rank's exit status.
 }
@@ -52,65 +43,19 @@ void handle_exit(int status, void* /*argument*/) noexcept try {
 /// may write results, as libgfortran's does.
 [[gnu::destructor]] void handle_exit_last() {
   is_past_destructors = true;
-  if (watched_process == 0) return;
-  add_exit_handler(handle_exit);
+  if (watched_process != 0) add_exit_handler(handle_exit);
 }
 
 }  // namespace
 
-void watch_exit_status() {
-  Watch& watch = the_watch();
-  const std::scoped_lock lock(watch.mutex);
-  if (watched_process.exchange(::getpid()) != ::getpid()) watch.marks = watch.kept = {};
-  if (is_past_destructors) handle_exit_last();
-}
-
-void watch_exit_status(std::uint64_t id, const disk::FinishedMark& mark, Duration patience) {
+void guard_exit_status() {
+  guarded_process = ::getpid();
   watch_exit_status();
-  Watch& watch = the_watch();
-  const std::scoped_lock lock(watch.mutex);
-  watch.marks[id] = mark;
-  watch.patience = patience;
-  watch.has_gone_on = false;
-  tell_launcher(kMarksRequest, {disk::encode_mark(id, mark)});
 }
 
-void note_next_job() {
-  if (::getpid() != watched_process) return;
-  const std::scoped_lock lock(the_watch().mutex);
-  the_watch().has_gone_on = true;
-}
-
-bool has_watched_marks() {
-  if (::getpid() != watched_process) return false;
-  const std::scoped_lock lock(the_watch().mutex);
-  return !the_watch().marks.empty();
-}
-
-void keep_watched_marks(Duration patience, const std::function<void()>& check) {
-  disk::FinishedMarks of_earlier_programs;
-  for (const std::string& bytes : ask_launcher(kKeepsMarksRequest, patience, check))
-    disk::add_marks(of_earlier_programs, disk::decode_mark(bytes));
-  disk::confirm(of_earlier_programs, patience, check);
-  if (::getpid() != watched_process) return;
-  Watch& watch = the_watch();
-  std::unique_lock lock(watch.mutex);
-  watch.kept.merge(watch.marks);
-  const disk::FinishedMarks kept = watch.kept;
-  lock.unlock();  // `check` may lead to exit().
-  if (!disk::confirm(kept, patience, check)) return;
-  lock.lock();
-  for (const auto& [id, mark] : kept) watch.kept.erase(id);
-}
-
-void revoke_watched_marks() noexcept try {
-  if (::getpid() != watched_process) return;
-  Watch& watch = the_watch();
-  const std::scoped_lock lock(watch.mutex);
-  disk::revoke(std::exchange(watch.marks, {}),
-               watch.has_gone_on ? disk::kKilledFile : disk::kFailedFile, watch.patience);
-} catch (const std::bad_alloc&) {
-  // They are not confirmed either.
+void watch_exit_status() {
+  watched_process = ::getpid();
+  if (is_past_destructors) handle_exit_last();
 }
 
 }  // namespace landfall

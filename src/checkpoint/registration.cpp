@@ -145,7 +145,6 @@ Registration::Shares Registration::shares() const {
 void Registration::joined(const Shares& sums) {
   const Settings settings = settings_from_environment();
   name_ = settings.job;
-  may_rerun_ = settings.reruns;
   id_ = sums[1];
   checkpoint_dir_ = settings.checkpoint_dir;
   if (!checkpoint_dir_.empty()) identity_ = describe_self();

@@ -55,7 +55,6 @@ class Registration {
   /// The program has said that its run is to go on after this Job.
   bool is_unfinished() const { return is_unfinished_; }
   void mark_unfinished() { is_unfinished_ = true; }
-  bool may_rerun() const { return may_rerun_; }
 
  private:
   void tell(const char* kind, Fields arguments) const;
@@ -74,7 +73,6 @@ class Registration {
   std::string checkpoint_dir_;
   disk::Identity identity_;
   bool is_unfinished_ = false;
-  bool may_rerun_ = false;
 };
 
 }  // namespace landfall

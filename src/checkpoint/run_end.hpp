@@ -1,9 +1,19 @@
 #pragma once
 
-// The one rule for whether a run is finished. The ranks ask it as they leave, for the mark in their
-// folder. Each launcher asks it once its ranks are gone, for a restart and for its exit status.
+#include <string>
+
+// The one rule for how a run has ended. The ranks ask it as they leave, for their folder. Each
+// launcher asks it once its ranks are gone, for a restart and for its exit status.
 
 namespace landfall {
+
+/// EX_TEMPFAIL, which invites the caller to try again.
+inline constexpr int kStoppedStatus = 75;
+
+inline std::string describe_repeat(const std::string& root, const std::string& job) {
+  return "this line has finished job '" + job + "' in " + root +
+         " before, and is not run again. For a new run, choose another name or folder";
+}
 
 /// From the best to the worst.
 enum class RunEnd {
@@ -22,8 +32,6 @@ struct EndFacts {
   bool has_failed = false;
   /// A rank has ended before MPI_Finalize, without which the others cannot finish their work.
   bool is_in_mpi = false;
-  /// The failure was no choice of the program's, and the user lets a finished job run again.
-  bool may_rerun = false;
   /// The job has moved, and has yet to show by a checkpoint that it can run where it now is.
   bool is_on_trial = false;
 };
@@ -31,8 +39,7 @@ struct EndFacts {
 constexpr RunEnd judge_end(const EndFacts& facts) {
   if (facts.was_told_to_end) return RunEnd::cut_short;
   if (!facts.has_failed) return facts.is_marked_unfinished ? RunEnd::stopped : RunEnd::finished;
-  const bool is_final =
-      facts.have_left && !facts.is_in_mpi && !facts.may_rerun && !facts.is_on_trial;
+  const bool is_final = facts.have_left && !facts.is_in_mpi && !facts.is_on_trial;
   return is_final ? RunEnd::failed : RunEnd::cut_short;
 }
 

@@ -2,32 +2,69 @@
 
 #include "base/log.hpp"
 #include "bootstrap/launcher_ending.hpp"
-#include "checkpoint/disk/folder.hpp"
+#include "checkpoint/disk/finished_mark.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
+#include "checkpoint/run_end.hpp"
 #include "landfall/error.hpp"
 
 namespace landfall {
+namespace {
 
-int run_finished(const std::optional<std::string>& dir, bool has_succeeded) {
-  if (!dir) return has_last_program_finished() ? 0 : 1;
-  if (dir->empty()) throw Error(Code::invalid_argument, "the folder's name is empty");
-  disk::PosixStorage storage;
-  const disk::Path path = (std::filesystem::absolute(*dir) / "").parent_path();
+/// `dir` may also be one job's own folder.
+std::vector<disk::Folder> find_jobs(disk::Storage& storage, const std::string& dir) {
+  if (dir.empty()) throw Error(Code::invalid_argument, "the folder's name is empty");
+  const disk::Path path = (std::filesystem::absolute(dir) / "").parent_path();
   auto jobs =
       disk::Folder::all_in(storage, path, [](const disk::DiskError& error) { throw error; });
   if (const auto own = disk::Folder::at(storage, path); own.is_used()) jobs.push_back(own);
-  if (jobs.empty())
-    throw Error(Code::invalid_argument,
-                fmt::format("no job has had '{}' as its --checkpoint-dir", *dir));
+  if (!jobs.empty()) return jobs;
+  throw Error(Code::invalid_argument,
+              fmt::format("no job has had '{}' as its --checkpoint-dir", dir));
+}
+
+/// The script may now skip the program for good, so its results must outlive the power.
+int answer_for_last_program(disk::Storage& storage) {
+  const std::optional<Fields> jobs = ask_about_last_program();
+  if (!jobs) return 1;
+  disk::sync_results();
+  for (const std::string& job : *jobs) {
+    const Fields fields = unpack(job);
+    disk::note_line({storage, fields.at(0), fields.at(1)}, own_line());
+  }
+  return 0;
+}
+
+}  // namespace
+
+int run_finished(const std::optional<std::string>& dir) {
+  disk::PosixStorage storage;
+  if (!dir) return answer_for_last_program(storage);
   int status = 0;
-  for (const disk::Folder& job : jobs) {
-    if (has_succeeded ? job.has_reached_end() : job.is_finished()) continue;
-    log_line(
-        "{} has not finished{}", disk::name_job(job.job_name()),
-        job.has_left() ? ": it has left, but not every rank is known to have exited with 0" : "");
+  for (const disk::Folder& job : find_jobs(storage, *dir)) {
+    if (job.is_finished()) continue;
+    log_line("{} has not finished{}", disk::name_job(job.job_name()),
+             job.has_ended() ? ": it has come to its end, but no caller has marked it. If mpirun "
+                               "or srun has exited with 0, do that with `landfall finish`"
+                             : "");
     status = 1;
   }
   return status;
+}
+
+int run_finish(const std::string& dir) {
+  disk::PosixStorage storage;
+  const std::vector<disk::Folder> jobs = find_jobs(storage, dir);
+  for (const disk::Folder& job : jobs) {
+    if (job.has_ended()) continue;
+    log_line("{} has stopped before its end", disk::name_job(job.job_name()));
+    return kStoppedStatus;
+  }
+  disk::sync_results();
+  for (const disk::Folder& job : jobs) {
+    mark_finished(job);
+    if (!job.is_finished()) return kStoppedStatus;  // An earlier release has recorded a failure.
+  }
+  return 0;
 }
 
 }  // namespace landfall

@@ -140,14 +140,14 @@ int dispatch(const std::vector<std::string>& words, const std::optional<Assignme
   resume->type_name("NAME")->excludes(json);
 
   CLI::App* finished = app.add_subcommand(
-      "finished", "For scripts: exit with 1 if a run has stopped before its end, or else with 0");
+      "finished", "For scripts: exit with 0 if a run has finished, or else with 1");
   auto* const has_folder = finished->add_option(
       "DIR", folder, "What --checkpoint-dir named. Without it, ask about this rank's last program");
-  bool has_succeeded = false;
-  finished
-      ->add_flag("--after-success", has_succeeded,
-                 "The line that ran them has exited with 0, so it is enough that a job has left")
-      ->needs(has_folder);
+  CLI::App* finish = app.add_subcommand(
+      "finish",
+      "After mpirun or srun has exited with 0: mark its run as finished, or exit with 75");
+  finish->add_option("DIR", folder, "What LANDFALL_CHECKPOINT_DIR named, or DIR/NAME for one job")
+      ->required();
 
   const auto end = words.end();
   const auto dashes = std::find(words.begin() + 1, end, "--");
@@ -164,8 +164,8 @@ int dispatch(const std::vector<std::string>& words, const std::optional<Assignme
   if (*doctor) return run_doctor();
   if (*resume) return resume_as(folder, new_name);
   if (*checkpoints) return run_checkpoints(folder, as_json);
-  if (*finished)
-    return run_finished(*has_folder ? std::optional(folder) : std::nullopt, has_succeeded);
+  if (*finished) return run_finished(*has_folder ? std::optional(folder) : std::nullopt);
+  if (*finish) return run_finish(folder);
   if (*status) return run_status(as_json);
   if (*summary) return run_summary(timelines);
   std::fputs(app.help().c_str(), stderr);

@@ -149,20 +149,19 @@ void GatherService::note_process(int rank, pid_t process) {
 
 bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
                                   const Fd& attached) {
-  if (is_message(request, kJobEndsRequest, 3)) {
+  if (is_message(request, kJobEndsRequest, 2) || is_message(request, kJobEndsRequest, 4)) {
     constexpr auto kWorst = static_cast<int>(RunEnd::cut_short);
-    outcome_.note_job_end(rank, static_cast<RunEnd>(parse_count(request[2], 0, kWorst)),
-                          request[3] == "1");
+    const auto end = static_cast<RunEnd>(parse_count(request[2], 0, kWorst));
+    outcome_.note_job_end(rank, end);
+    if (request.size() > 3)
+      outcome_.programs().note_end(sender, rank, {request[3], request[4]}, end != RunEnd::finished);
+  } else if (is_message(request, kRepeatRequest, 1)) {
+    outcome_.note_repeat();
   } else if (is_message(request, kLastVoteRequest, 1)) {
     if (!have_halted_.contains(rank)) outcome_.note_last_vote(rank);
   } else if (is_message(request, kMayRestartRequest, 1)) {
     if (checkpoints_ != nullptr && checkpoints_->restarts() < launch_.restarts.max_restarts)
       send_packet(attached.get(), "1");
-  } else if (is_message(request, kMarksRequest, 2)) {
-    outcome_.programs().note_marks(sender, rank, disk::decode_mark(request[2]));
-  } else if (is_message(request, kKeepsMarksRequest, 1)) {
-    for (const auto& [id, mark] : outcome_.programs().keep_marks(sender, rank))
-      send_packet(attached.get(), disk::encode_mark(id, mark));
   } else if (is_message(request, kExitsWellRequest, 1)) {
     outcome_.programs().note_success(sender);
   } else if (is_message(request, kOwnReportRequest, 2)) {
@@ -172,6 +171,8 @@ bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
   } else if (is_message(request, kHasFinishedRequest, 1)) {
     const auto answer = outcome_.ask_whether_finished(rank, joined_process(rank));
     send_packet(attached.get(), answer ? fmt::format("{:d}", *answer) : "?");
+    for (const auto& [root, name] : outcome_.programs().ended_jobs(joined_process(rank)))
+      send_packet(attached.get(), pack({root, name}));
   } else {
     return false;
   }

@@ -11,10 +11,12 @@
 #include "base/closed_streams.hpp"
 #include "base/descriptor_limit.hpp"
 #include "base/mapping.hpp"
+#include "bootstrap/launcher_ending.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/rendezvous/guest.hpp"
 #include "launcher/rendezvous/host.hpp"
 #include "launcher/restart/restarter.hpp"
+#include "launcher/run_marks.hpp"
 #include "launcher/spawn.hpp"
 #include "launcher/supervisor.hpp"
 #include "settings/interface_choice.hpp"
@@ -112,6 +114,8 @@ int run_job(const Launch& launch) {
   const Settings settings = settings_from_environment();
   if (!settings.interface.empty()) offer_interfaces(settings.interface, false);
   const std::optional<Meeting> meeting = take_meeting(launch, settings);
+  if (has_line_finished(launch, settings)) return 0;
+  ::setenv(kLineVariable, std::to_string(hash_line(launch)).c_str(), 1);
   Spawner spawner(launch, settings);
   return run_in_keeper([&](KeeperSignals& signals) {
     // Node 0 holds a connection to each other node. Ranks keep the limit of the user.

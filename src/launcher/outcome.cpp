@@ -49,12 +49,10 @@ void Outcome::note_gather(int rank) {
 
 void Outcome::note_next_program(int rank) {
   program_ends_.erase(rank);
-  programs_.trust_filters(rank);
   end_themselves_.erase(rank);
 }
 
-void Outcome::note_job_end(int rank, RunEnd end, bool may_rerun) {
-  may_rerun_ = may_rerun;
+void Outcome::note_job_end(int rank, RunEnd end) {
   leaving_.insert(rank);
   end_themselves_.erase(rank);
   program_ends_[rank] = std::max(program_ends_[rank], end);
@@ -63,6 +61,8 @@ void Outcome::note_job_end(int rank, RunEnd end, bool may_rerun) {
   was_a_job_cut_short_ |= end == RunEnd::cut_short;
 }
 
+void Outcome::note_repeat() { is_repeat_ |= !failed(); }
+
 void Outcome::note_last_vote(int rank) {
   if (count_jobs(rank) == 1) voting_.insert(rank);
 }
@@ -70,7 +70,6 @@ void Outcome::note_last_vote(int rank) {
 void Outcome::note_mpi_init(int rank, bool is_later_program) {
   in_mpi_.insert(rank);
   ++courses_[rank].program;
-  programs_.trust_filters(rank);
   if (is_later_program) in_later_mpi_.insert(rank);
 }
 
@@ -92,34 +91,23 @@ void Outcome::note_leave(int rank, Witness witness) {
 void Outcome::note_partial_job(int rank, bool has_left) {
   Course& course = courses_[rank];
   if (!has_left) ++course.partial_jobs;
-  const auto end = may_rerun_ ? PartialJob::left_and_may_rerun : PartialJob::left;
-  partial_job_ = std::max(partial_job_, PartialJob{course.program, course.partial_jobs,
-                                                   has_left ? end : PartialJob::joined});
+  const auto stage = has_left ? PartialJob::left : PartialJob::joined;
+  partial_job_ = std::max(partial_job_, PartialJob{course.program, course.partial_jobs, stage});
 }
 
 void Outcome::note_partial_job(const PartialJob& job) {
-  if (job <= partial_job_) return;
-  partial_job_ = announced_job_ = job;
-  if (!has_joined_a_job()) may_rerun_ = job.stage == PartialJob::left_and_may_rerun;
+  if (job > partial_job_) partial_job_ = announced_job_ = job;
 }
 
-std::vector<Fields> Outcome::take_news(int ranks) {
+std::vector<Fields> Outcome::take_news() {
   std::vector<Fields> news;
   const auto [program, number, stage] = partial_job_;
   if (std::exchange(announced_job_, partial_job_) != partial_job_) {
     news.push_back({message::kPartialJob, std::to_string(program), std::to_string(number),
                     std::to_string(stage)});
   }
-  std::erase_if(finishers_, [&](const auto& each) {
-    if (each.first > partial_job_.program || std::ssize(each.second) < ranks) return false;
-    news.push_back({message::kAllFinished, std::to_string(each.first)});
-    return true;
-  });
+  if (is_repeat_ && !std::exchange(has_announced_repeat_, true)) news.push_back({message::kRepeat});
   return news;
-}
-
-disk::FinishedMarks Outcome::take_marks(std::uint64_t program) {
-  return std::exchange(finishers_marks_[program], {});
 }
 
 bool Outcome::has_served(int rank) const {
@@ -134,6 +122,7 @@ bool Outcome::is_in_mpi_beside_jobs(int rank) const {
 }
 
 void Outcome::note_exit(int rank, int status) {
+  if (is_repeat_) return;
   const auto [joins, leaves] = tally(rank, Witness::bootstrap);
   // A shell reports a signal as an exit status.
   const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
@@ -153,10 +142,6 @@ void Outcome::note_exit(int rank, int status) {
     return;
   }
   has_bad_exit_ = true;
-  programs_.doubt_filters(rank);
-  // A shutdown may reach the rank before its launcher.
-  was_a_rank_killed_ |= !failed() && (is_crash(code) || code == kSignalStatus + SIGTERM ||
-                                      code == kSignalStatus + SIGHUP);
   a_rank_was_interrupted_ |= code == kSignalStatus + SIGINT || code == kSignalStatus + SIGTERM;
   if (!failed()) {
     note_error(describe_exit(rank, status));
@@ -206,10 +191,9 @@ int Outcome::short_node() const {
 }
 
 void Outcome::note_error(const std::string& message) {
-  if (failed()) return;
+  if (failed() || is_repeat_) return;
   cause_ = message.empty() ? "an error without a message" : message;
   if (interrupt_ == 0) return;
-  was_a_rank_killed_ = true;
   // Another launcher's cause may say so already.
   const std::string prefix = fmt::format("interrupted by {}: ", signal_name(interrupt_));
   if (!cause_.starts_with(prefix)) cause_.insert(0, prefix);
@@ -228,11 +212,16 @@ void Outcome::note_told_to_end(int rank) {
 void Outcome::note_end_of_ranks(int ranks) {
   if (!failed() && end(ranks) == RunEnd::cut_short)
     note_error("the ranks were told to end before they had finished");
+  programs_.look();
+  if (const std::optional<int> rank = programs_.find_hidden_failure()) {
+    note_error("the script of " + layout_.name_rank(*rank) +
+               " has exited with 0, but its program has not been seen to reach the end of exit(0)");
+  }
 }
 
 RunEnd Outcome::end(int ranks, bool is_on_trial) const {
-  const bool is_marked = std::ranges::any_of(
-      program_ends_, [](const auto& each) { return each.second == RunEnd::stopped; });
+  if (is_repeat_) return RunEnd::finished;
+  const bool is_marked = programs_.has_a_job_stopped();
   // One that has died after its last vote counts as having left. If that vote has failed, the
   // other ranks say so, here or to their own launchers.
   const auto others = std::ranges::count_if(courses_, [&](const auto& each) {
@@ -247,22 +236,10 @@ RunEnd Outcome::end(int ranks, bool is_on_trial) const {
                                        (is_marked && interrupt_ != 0),
                     .has_failed = failed(),
                     .is_in_mpi = !std::ranges::all_of(in_mpi_, is_later),
-                    .may_rerun = may_rerun_ && was_a_rank_killed_,
                     .is_on_trial = is_on_trial});
 }
 
 std::optional<bool> Outcome::ask_whether_finished(int rank, pid_t program) {
-  const std::optional<bool> answer = judge_program(rank, program);
-  if (!answer.value_or(false)) return answer;
-  programs_.trust_filters(rank);
-  if (const std::uint64_t number = courses_[rank].program; number > 0) {
-    finishers_[number].insert(rank);
-    disk::add_marks(finishers_marks_[number], programs_.marks_left_to_launcher(program));
-  }
-  return true;
-}
-
-std::optional<bool> Outcome::judge_program(int rank, pid_t program) {
   const bool has_finalized = have_finalized_since_asking_.erase(rank) != 0;
   if (have_formed_since_asking_.erase(rank) == 0) {
     if (interrupt_ != 0 || failed()) return false;
@@ -275,7 +252,6 @@ std::optional<bool> Outcome::judge_program(int rank, pid_t program) {
 }
 
 void Outcome::note_straggler(int rank) {
-  programs_.doubt_filters(rank);
   note_error(layout_.name_rank(rank) + " did not exit");
   const auto place = std::ranges::lower_bound(stragglers_, rank);
   if (place == stragglers_.end() || *place != rank) stragglers_.insert(place, rank);

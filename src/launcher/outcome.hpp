@@ -28,8 +28,10 @@ class Outcome {
   void note_join(int rank, Witness witness) { ++tallies_[{rank, witness}].joins; }
   /// Another process of the rank forms a Job.
   void note_next_program(int rank);
-  /// All ranks of its Job have called leave, and agree on `end`. `may_rerun` is its LANDFALL_RERUN.
-  void note_job_end(int rank, RunEnd end, bool may_rerun);
+  /// All ranks of its Job have called leave, and agree on `end`.
+  void note_job_end(int rank, RunEnd end);
+  /// This line has finished its job before, so nothing that the ranks do from now on is a failure.
+  void note_repeat();
   void note_last_vote(int rank);
   /// The rank's job has failed.
   void note_halt(int rank) { voting_.erase(rank); }
@@ -38,11 +40,10 @@ class Outcome {
   void note_partial_job(int rank, bool has_left);
   /// The same, from any launcher.
   void note_partial_job(const PartialJob& job);
-  /// What the other launchers have yet to be told about those, by one with this many ranks.
-  std::vector<Fields> take_news(int ranks);
-  /// What is left to confirm of an MPI program that has finished on all ranks of the run.
-  disk::FinishedMarks take_marks(std::uint64_t program);
+  /// What the other launchers have yet to be told.
+  std::vector<Fields> take_news();
   Programs& programs() { return programs_; }
+  const Programs& programs() const { return programs_; }
   /// A rank ended by itself, with this wait status.
   void note_exit(int rank, int status);
   /// An error from another node or the launcher.
@@ -98,7 +99,7 @@ class Outcome {
   bool all_ranks_have_left(int ranks) const { return std::ssize(have_left_) == ranks; }
   /// Whether a Job has left in good order, but after a signal to end.
   bool was_a_job_cut_short() const { return was_a_job_cut_short_; }
-  bool may_rerun() const { return may_rerun_; }
+  bool is_repeat() const { return is_repeat_; }
   bool has_bad_exit() const { return has_bad_exit_; }
   /// Where the failure seems to have begun, or -1.
   int blamed_node() const { return blamed_node_; }
@@ -153,7 +154,6 @@ class Outcome {
 
   /// Whether the rank was outside the last partial job, which has left, and has finalized its MPI.
   bool has_served(int rank) const;
-  std::optional<bool> judge_program(int rank, pid_t program);
   Tally tally(int rank, Witness witness) const;
   int count_jobs(int rank) const;
 
@@ -171,7 +171,6 @@ class Outcome {
   std::set<int> ended_alone_;  ///< Nodes where a rank surely knew of none when it ended.
   bool a_rank_was_interrupted_ = false;
   bool has_bad_exit_ = false;
-  bool was_a_rank_killed_ = false;  ///< Or told to end, and that began the failure.
   bool has_unheard_node_ = false;
   std::set<int> have_left_;
   std::set<int> leaving_;
@@ -181,14 +180,12 @@ class Outcome {
   std::set<int> have_formed_since_asking_;
   std::set<int> have_finalized_since_asking_;
   bool was_a_job_cut_short_ = false;
-  bool may_rerun_ = false;
+  bool is_repeat_ = false;
+  bool has_announced_repeat_ = false;
   Programs programs_;
   std::map<int, Course> courses_;  ///< By rank.
   PartialJob partial_job_;
   PartialJob announced_job_;
-  // By MPI program, the ranks that have been told that it has finished, and their marks.
-  std::map<std::uint64_t, std::set<int>> finishers_;
-  std::map<std::uint64_t, disk::FinishedMarks> finishers_marks_;
   std::set<int> in_mpi_;
   std::set<int> in_later_mpi_;
   std::set<int> left_within_mpi_;

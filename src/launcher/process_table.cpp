@@ -67,8 +67,6 @@ bool is_filter(const Process& process) {
   return has_other_pipe(process.pid, process.parent, STDIN_FILENO);
 }
 
-bool writes_to_filter(pid_t pid) { return has_other_pipe(pid, ::getpid(), STDOUT_FILENO); }
-
 bool reads_from(pid_t reader, pid_t writer) {
   const auto written = find_pipes(writer, S_IWUSR);
   return std::ranges::any_of(find_pipes(reader, S_IRUSR),

@@ -29,8 +29,6 @@ bool is_stopped(pid_t pid);
 bool reads_from(pid_t reader, pid_t writer);
 /// Whether its standard input is a pipe other than its parent's, as in `./model | sort`.
 bool is_filter(const Process& process);
-/// Whether its standard output is a pipe other than this process's.
-bool writes_to_filter(pid_t pid);
 
 /// How long a process may take to die of SIGKILL. One that waits for a dead file server never does.
 inline constexpr Duration kKillPatience = std::chrono::seconds(10);

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <optional>
@@ -39,19 +40,11 @@ Fd watch(pid_t pid) {
   return pidfd;
 }
 
-disk::FinishedMarks left_to_launcher(disk::FinishedMarks marks) {
-  std::erase_if(marks, [](const auto& each) { return !each.second.awaits_launcher; });
-  return marks;
-}
-
 }  // namespace
 
 void Programs::note_job(pid_t pid, int rank) {
   look();
-  Program& program = programs_[pid];
-  // Its number has been used again.
-  if (program.has_succeeded) disk::add_marks(kept_, std::exchange(program, {}).marks);
-  program.has_filter = writes_to_filter(pid);
+  have_succeeded_.erase(pid);  // Its number may have been used again.
   mpi_programs_.erase(rank);
   if (watched_.contains(pid)) return;
   if (Fd pidfd = watch(pid)) watched_[pid] = std::move(pidfd);
@@ -59,67 +52,48 @@ void Programs::note_job(pid_t pid, int rank) {
 
 void Programs::watch_mpi_program(int rank, pid_t pid) { mpi_programs_[rank] = watch(pid); }
 
-void Programs::trust_filters(int rank) {
-  for (auto& [pid, program] : programs_) program.has_filter &= program.rank != rank;
-}
-
-void Programs::doubt_filters(int rank) {
-  for (auto& [pid, program] : programs_)
-    program.may_lack_output |= program.rank == rank && program.has_filter;
-}
-
-void Programs::note_lost_output() {
-  for (auto& [pid, program] : programs_) program.may_lack_output = true;
-}
-
-void Programs::note_marks(pid_t pid, int rank, const disk::FinishedMarks& marks) {
-  programs_[pid].rank = rank;
-  disk::add_marks(programs_[pid].marks, marks);
+void Programs::note_end(pid_t pid, int rank, const JobFolder& job, bool has_stopped) {
+  ends_[{job, rank}] = {pid, has_stopped};
 }
 
 void Programs::note_success(pid_t pid) {
-  if (programs_.contains(pid)) programs_[pid].has_succeeded = true;
-  watched_.erase(pid);
-}
-
-disk::FinishedMarks Programs::keep_marks(pid_t pid, int rank) {
-  disk::add_marks(kept_, std::exchange(programs_[pid].marks, {}));
-  disk::FinishedMarks due;
-  for (auto& [each, program] : programs_) {
-    if (program.rank == rank && program.has_succeeded)
-      disk::add_marks(due, std::exchange(program.marks, {}));
-  }
-  disk::add_marks(kept_, due);
-  return left_to_launcher(std::move(due));
+  have_succeeded_.insert(pid);
+  for (auto& [key, end] : ends_) end.has_succeeded |= end.program == pid;
 }
 
 void Programs::look() {
   std::erase_if(watched_, [&](const auto& each) {
     const auto& [pid, pidfd] = each;
     const bool is_reaped = ::kill(pid, 0) < 0 && errno == ESRCH;
-    if (is_reaped) programs_[pid].has_succeeded = wait_status_of(pidfd) == 0;
+    if (is_reaped && wait_status_of(pidfd) == 0) note_success(pid);
     return is_reaped;
   });
-}
-
-bool Programs::has_succeeded(pid_t pid) const {
-  return programs_.contains(pid) && programs_.at(pid).has_succeeded;
 }
 
 bool Programs::has_mpi_program_failed(int rank) const {
   return mpi_programs_.contains(rank) && wait_status_of(mpi_programs_.at(rank)).value_or(0) != 0;
 }
 
-disk::FinishedMarks Programs::marks_left_to_launcher(pid_t pid) const {
-  return has_succeeded(pid) ? left_to_launcher(programs_.at(pid).marks) : disk::FinishedMarks{};
+bool Programs::has_a_job_stopped() const {
+  return std::ranges::any_of(ends_, [](const auto& each) { return each.second.has_stopped; });
 }
 
-disk::FinishedMarks Programs::marks_where(bool is_sound, disk::FinishedMarks found) const {
-  for (const auto& [pid, program] : programs_) {
-    if ((program.has_succeeded && !program.may_lack_output) == is_sound)
-      disk::add_marks(found, program.marks);
+std::optional<int> Programs::find_hidden_failure() const {
+  for (const auto& [key, end] : ends_) {
+    const auto& [job, rank] = key;
+    if (!job.first.empty() && !end.has_stopped && !end.has_succeeded) return rank;
   }
-  return found;
+  return std::nullopt;
+}
+
+std::set<JobFolder> Programs::ended_jobs(std::optional<pid_t> program) const {
+  std::set<JobFolder> jobs;
+  for (const auto& [key, end] : ends_) {
+    const JobFolder& job = key.first;
+    if (!job.first.empty() && end.has_succeeded && program.value_or(end.program) == end.program)
+      jobs.insert(job);
+  }
+  return jobs;
 }
 
 }  // namespace landfall

@@ -26,6 +26,9 @@ constexpr Duration kGraceBeforeRestart = 100ms;
 /// A gap between two advances of more than two of these is this launcher's own pause.
 constexpr Duration kTick = 250ms;
 constexpr Duration kTimeToWakeAll = 2s;
+/// Until all launchers know that the line is a repeat, and take no death for a failure.
+constexpr Duration kTimeToHearOfRepeat = 500ms;
+constexpr Duration kSyncPoll = 5ms;
 constexpr Duration kLookInterval = 1s;
 constexpr Duration kMachineLookInterval = 100ms;
 /// From the limit for a silent machine until ranks that wait in MPI have ended, with some slack.
@@ -70,18 +73,13 @@ int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
     advance(now);
     if (is_over()) break;
   }
-  disk::revoke(outcome_.programs().false_marks(), disk::kKilledFile, disk::patience_of(settings_));
-  if (!outcome_.failed()) {
-    disk::confirm(outcome_.programs().sound_marks(), disk::patience_of(settings_));
-    return 0;
-  }
+  if (!outcome_.failed())
+    return conclude_run(launch_, settings_, outcome_.programs().ended_jobs(), has_stopped_);
   log_line("{}", outcome_.summary());
   return outcome_.exit_status();
 }
 
-bool Supervisor::is_over() const {
-  return hung_up_ && leftovers_ && leftovers_->are_gone() && confirmations_.empty();
-}
+bool Supervisor::is_over() const { return hung_up_ && leftovers_ && leftovers_->are_gone(); }
 
 bool Supervisor::is_suspended() const {
   // Ctrl-Z stops the launcher and its ranks, but not this process.
@@ -102,6 +100,7 @@ Time Supervisor::deadline() const {
   const Time own =
       std::min(advanced_at_ + kTick, leftovers_ ? leftovers_->deadline() : next_sweep_);
   if (hung_up_) return own;
+  if (sync_ && sync_->valid()) return std::min(own, advanced_at_ + kSyncPoll);
   return std::min({own, next_look_, next_mpi_look_, next_machine_look_, gather_.deadline(),
                    rendezvous_.deadline(), ranks_are_gone() ? end_of_grace_ : kNever});
 }
@@ -137,9 +136,7 @@ void Supervisor::advance(Time now) {
   gather_.advance(now);
   serve_pmi();
   if (gather_.take_new_mpi_programs()) watch_mpi_programs();
-  std::erase_if(confirmations_,
-                [](const auto& each) { return each.wait_for(0s) != std::future_status::timeout; });
-  kill_aborting_ranks(now);
+  kill_needless_ranks(now);
   if (!hung_up_) talk(now);
   if (!ranks_are_gone()) return;
   if (!leftovers_) {
@@ -157,8 +154,7 @@ bool Supervisor::has_lasting_work() const {
 }
 
 void Supervisor::talk(Time now) {
-  for (const Fields& news : outcome_.take_news(launch_.end_rank() - launch_.first_rank()))
-    rendezvous_.send(news);
+  for (const Fields& news : outcome_.take_news()) rendezvous_.send(news);
   for (const Fields& message : rendezvous_.advance(now)) handle(message);
   const bool awaits_output = ranks_are_gone() && !outcome_.failed() && awaits_last_output(now);
   if (leftovers_ && now >= end_of_grace_) {
@@ -169,14 +165,18 @@ void Supervisor::talk(Time now) {
   if (now >= next_machine_look_) look_for_lost_mpi(now);
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
   if (ranks_are_gone()) outcome_.note_end_of_ranks(launch_.end_rank() - launch_.first_rank());
+  const bool is_unsynced = ranks_are_gone() && !outcome_.failed() && awaits_sync();
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
     begin_ending(now, time_for_survivors(settings_));
   }
   if (outcome_.failed() && interrupted_at_ == kNever) begin_ending_mpi(now);
-  if (!ranks_are_gone() || awaits_output ||
-      (!outcome_.failed() && !rendezvous_.agree_on_success(now)))
-    return;
+  if (!ranks_are_gone() || awaits_output || is_unsynced) return;
+  if (!outcome_.failed() && !outcome_.is_repeat()) {
+    if (outcome_.programs().has_a_job_stopped() && !std::exchange(has_stopped_, true))
+      rendezvous_.send({message::kStopped});
+    if (!rendezvous_.agree_on_success(now)) return;
+  }
   hung_up_ = true;
   rendezvous_.finish();
 }
@@ -186,7 +186,6 @@ bool Supervisor::awaits_last_output(Time now) {
   const OutputReceipt::State state = last_output_.advance();
   if (state == OutputReceipt::State::written) return false;
   if (state == OutputReceipt::State::lost || (leftovers_ && now >= end_of_grace_)) {
-    outcome_.programs().note_lost_output();
     outcome_.note_error(fmt::format("the last output of node {} has not reached `landfall run`",
                                     launch_.layout.node_of(launch_.first_rank())));
     return false;
@@ -194,6 +193,20 @@ bool Supervisor::awaits_last_output(Time now) {
   epoll_event event{EPOLLIN, {}};
   ::epoll_ctl(sockets_.get(), EPOLL_CTL_ADD, last_output_.fd(), &event);  // Unless it is there.
   return true;
+}
+
+/// Any launcher may mark the run as finished, once all have succeeded.
+bool Supervisor::awaits_sync() try {
+  if (settings_.checkpoint_dir.empty() && outcome_.programs().ended_jobs().empty()) return false;
+  if (!leftovers_ || !leftovers_->are_gone()) return true;  // A filter may still hold results.
+  if (!sync_) sync_ = begin_to_sync_results();
+  if (!sync_->valid()) return false;
+  if (sync_->wait_for(0s) != std::future_status::ready) return true;
+  sync_->get();
+  return false;
+} catch (const Error& error) {
+  outcome_.note_error(error.what());
+  return false;
 }
 
 void Supervisor::fail(const std::string& cause) {
@@ -239,9 +252,10 @@ void Supervisor::handle(const Fields& message) {
     outcome_.note_error(message[1]);
   } else if (is_message(message, message::kPartialJob, 3)) {
     outcome_.note_partial_job(PartialJob::from(message));
-  } else if (is_message(message, message::kAllFinished, 1)) {
-    confirmations_.push_back(std::async(disk::confirm, outcome_.take_marks(std::stoull(message[1])),
-                                        disk::patience_of(settings_), nullptr));
+  } else if (is_message(message, message::kRepeat, 0)) {
+    outcome_.note_repeat();
+  } else if (is_message(message, message::kSucceeded, 1)) {
+    has_stopped_ |= message[1] == message::kStopped;
   }
 }
 
@@ -285,10 +299,12 @@ void Supervisor::watch_mpi_programs() {
                                           find_mpi_program(table.family(pid), callers));
 }
 
-/// MPI_Abort leaves that to the launcher.
-void Supervisor::kill_aborting_ranks(Time now) {
+/// MPI_Abort leaves that to the launcher, and so does a job that has finished before.
+void Supervisor::kill_needless_ranks(Time now) {
+  if (outcome_.is_repeat())
+    drops_repeat_at_ = std::min(drops_repeat_at_, now + kTimeToHearOfRepeat);
   for (auto& [pid, rank] : running_) {
-    if (!outcome_.take_mpi_abort(rank.number)) continue;
+    if (!outcome_.take_mpi_abort(rank.number) && now < drops_repeat_at_) continue;
     rank.told_to_end = now;
     for (const pid_t each : find_program(pid, rank, ProcessTable())) ::kill(each, SIGKILL);
   }

@@ -51,7 +51,7 @@ class Supervisor {
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   /// Whether a program has left its job with results that no later attempt or run could make again.
   bool holds_only_results() const {
-    return settings_.checkpoint_dir.empty() && !outcome_.may_rerun() && gather_.has_live_program();
+    return settings_.checkpoint_dir.empty() && gather_.has_live_program();
   }
   bool have_ranks_left() const {
     return !running_.empty() &&
@@ -85,11 +85,12 @@ class Supervisor {
   void put_off_ending(Time now, Duration pause);
   void talk(Time now);
   bool awaits_last_output(Time now);
+  bool awaits_sync();
   void handle(const Fields& message);
   void start_ranks(const std::string& route, const std::string& tag);
   void serve_pmi();
   void watch_mpi_programs();
-  void kill_aborting_ranks(Time now);
+  void kill_needless_ranks(Time now);
   void fail_to_start(const Error& error);
   void pass_on(const ReceivedSignal& signal) const;
   void reap(Time now);
@@ -128,7 +129,9 @@ class Supervisor {
   std::optional<Leftovers> leftovers_;  ///< Once the ranks are gone.
   OutputReceipt recent_output_;
   OutputReceipt last_output_;
-  std::vector<std::future<bool>> confirmations_;  ///< Of marks, under way.
+  std::optional<std::future<void>> sync_;  ///< Of the results. It is not valid once that is done.
+  Time drops_repeat_at_ = kNever;
+  bool has_stopped_ = false;  ///< A job has, here or on another machine.
   std::uint32_t retry_ = 0;
   int input_ = STDIN_FILENO;
   bool started_ = false;

@@ -35,7 +35,6 @@ struct Settings {
   std::uint64_t socket_buffer_bytes = 0;  ///< SOCKET_BUFFER: what to ask for.
   std::string timeline;                   ///< TIMELINE: a file's path.
   std::string job;                        ///< JOB: the name that its checkpoints belong to.
-  bool reruns = false;                    ///< RERUN
   std::string checkpoint_dir;             ///< CHECKPOINT_DIR, made absolute.
   std::string failure_domain;             ///< FAILURE_DOMAIN
   Duration grace{};                       ///< GRACE

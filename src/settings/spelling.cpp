@@ -22,6 +22,7 @@ constexpr auto kOtherSettings =
 /// The launcher sets the first row, and tools such as environment modules the second.
 constexpr auto kNoSettings = std::to_array<Text>({
     "LAUNCHER",
+    "LINE",
     "MACHINE",
     "RANK",
     "RECEIPTS",

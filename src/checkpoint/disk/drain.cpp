@@ -313,7 +313,7 @@ void Drain::close() {
 }
 
 void Drain::release(bool is_finished) {
-  if (!(is_finished ? tenancy_.can_mark_finished() : tenancy_.is_held())) return;
+  if (!(is_finished ? tenancy_.can_record_end() : tenancy_.is_held())) return;
   const bool is_released = reporter_.guarded(
       is_finished ? "the run has finished, but its folder does not say so, and would be resumed"
                   : "cannot release the folder of checkpoints",

@@ -30,10 +30,6 @@ std::string name_checkpoint(const Key& key) {
 
 bool names_checkpoint(const std::string& name) { return name_checkpoint(numbers_in(name)) == name; }
 
-std::string leaving_prefix(std::uint64_t id) {
-  return fmt::format("{}{:016x}-", kLeavingPrefix, id);
-}
-
 std::string name_job(const std::string& name) {
   return name.empty() ? "a job with no name" : fmt::format("job '{}'", name);
 }
@@ -119,25 +115,25 @@ std::optional<std::string> Folder::taken_mark(std::uint64_t number) const {
   return std::nullopt;
 }
 
-bool Folder::has_left() const {
-  const std::uint64_t last = last_claim();
-  if (const auto mark = taken_mark(last)) return mark->find(kFinishedInfix) != std::string::npos;
-  return claim_has(last, kFinishedFile);
-}
-
-/// Beside a taken mark, the file is from the run that had the claim.
-bool Folder::is_revoked_by(const char* file) const {
-  const std::uint64_t last = last_claim();
-  return !taken_mark(last) && claim_has(last, file);
+bool Folder::has_ended() const {
+  return std::ranges::any_of(storage_->list(path_of_claim(last_claim())), [](const auto& name) {
+    return name == kEndedFile || name == kFinishedFile ||
+           name.find(kEndedInfix) != std::string::npos ||
+           name.find(kFinishedInfix) != std::string::npos;
+  });
 }
 
 bool Folder::is_finished() const {
-  if (!has_reached_end() || is_revoked_by(kKilledFile)) return false;
   const std::uint64_t last = last_claim();
-  std::string prefix(kLeavingPrefix);
-  if (const auto mark = taken_mark(last)) prefix += mark->substr(mark->rfind('-') + 1);
-  return std::ranges::none_of(storage_->list(path_of_claim(last)),
-                              [&](const std::string& name) { return name.starts_with(prefix); });
+  const std::optional<std::string> mark = taken_mark(last);
+  if (mark ? mark->find(kFinishedInfix) == std::string::npos : !claim_has(last, kFinishedFile))
+    return false;
+  // Until 0.5.1 the ranks made the mark, and these files overruled it. Beside a taken mark, only
+  // those with its id do.
+  const std::string leaving = "leaving-" + (mark ? mark->substr(mark->rfind('-') + 1) : "");
+  return std::ranges::none_of(storage_->list(path_of_claim(last)), [&](const std::string& name) {
+    return name.starts_with(leaving) || (!mark && (name == "failed" || name == "killed"));
+  });
 }
 
 bool Folder::is_sealed(const Key& key) const {

@@ -26,19 +26,15 @@ inline constexpr const char* kRecordFile = "record";
 /// from one that was never finished.
 inline constexpr const char* kWasWholeFile = "was-whole";
 inline constexpr const char* kOwnerFile = "owner";
-// A claim has one of these four. Only a rename changes which, since that works on a full disk.
+// A claim has one of these five. Only a rename changes which, since that works on a full disk.
 inline constexpr const char* kLeaseFile = "lease";
 inline constexpr const char* kReleasedFile = "released";
+inline constexpr const char* kEndedFile = "ended";
 inline constexpr const char* kFinishedFile = "finished";
 inline constexpr std::string_view kTakenPrefix = "taken-by-";
-/// With its Job's id, it ends the taken mark of a run that has finished without room for a claim.
+// With a Job's id, these end the taken mark of a run that had no room for a claim.
+inline constexpr std::string_view kEndedInfix = "-ended-";
 inline constexpr std::string_view kFinishedInfix = "-finished-";
-/// Beside kFinishedFile, it says that the run then failed.
-inline constexpr const char* kFailedFile = "failed";
-/// The same for a program that was killed, or had gone on to another job.
-inline constexpr const char* kKilledFile = "killed";
-/// With a Job's id and a rank. The run has not finished while such a file stays beside its mark.
-inline constexpr std::string_view kLeavingPrefix = "leaving-";
 /// Begins the name of what is being written or removed.
 inline constexpr std::string_view kScratchPrefix = "tmp-";
 
@@ -81,9 +77,8 @@ class Folder {
   /// The name that begins with kTakenPrefix, if the claim has one.
   std::optional<std::string> taken_mark(std::uint64_t number) const;
   /// Whether its job has left with nothing more to do, however the program then ended.
-  bool has_left() const;
-  /// Whether its run has finished, or has been killed after leaving.
-  bool has_reached_end() const { return has_left() && !is_revoked_by(kFailedFile); }
+  bool has_ended() const;
+  /// Whether its caller has then marked it.
   bool is_finished() const;
   /// Whether it has or had a record, which it gets only once all its parts are synced.
   bool is_sealed(const Key& key) const;
@@ -106,17 +101,12 @@ class Folder {
   std::optional<std::string> verify(const Key& key) const;
 
  private:
-  bool is_revoked_by(const char* file) const;
-
   Storage* storage_;
   std::string job_name_;
   Path path_;
 };
 
 bool names_checkpoint(const std::string& name);
-
-/// A rank's number follows it.
-std::string leaving_prefix(std::uint64_t id);
 
 /// "job 'sea'" or "a job with no name"
 std::string name_job(const std::string& name);

@@ -4,7 +4,9 @@
 
 #include "base/hash.hpp"
 #include "base/shell.hpp"
+#include "checkpoint/disk/finished_mark.hpp"
 #include "checkpoint/disk/owners.hpp"
+#include "checkpoint/run_end.hpp"
 
 namespace landfall::disk {
 namespace {
@@ -90,8 +92,8 @@ bool Tenancy::displace() {
   give_way_to_news();
   const Path last = folder_.path_of_claim(*follows_);
   for (const std::string& name : folder_.storage().list(last)) {
-    if (name != kLeaseFile && name != kReleasedFile && name != kFinishedFile &&
-        !name.starts_with(kTakenPrefix))
+    if (name != kLeaseFile && name != kReleasedFile && name != kEndedFile &&
+        name != kFinishedFile && !name.starts_with(kTakenPrefix))
       continue;
     if (name == own_mark()) continue;
     try {
@@ -221,14 +223,10 @@ void Tenancy::check_neighbours() const {
                               above.root().string()));
   }
   for (const Folder& other : Folder::all_in(folder_.storage(), folder_.root())) {
-    // A program may be killed on its way from one job to the next, and then skips the first.
-    if (other.path() == folder_.path() || other.has_reached_end() || !other.has_sealed()) continue;
-    const bool has_left = other.has_left();
-    if (has_left && may_rerun_) continue;
+    // A script goes from one job to the next before its caller marks them.
+    if (other.path() == folder_.path() || other.has_ended() || !other.has_sealed()) continue;
     std::string remedy;
-    if (has_left) {
-      remedy = ", or set LANDFALL_RERUN=on if that job is skipped on purpose";
-    } else if (other.job_name().empty()) {
+    if (other.job_name().empty()) {
       remedy = fmt::format(". If they are one job, run `landfall checkpoints {} --resume-as {}`",
                            quote_for_shell(folder_.root()), folder_.job_name());
     }
@@ -270,12 +268,12 @@ void Tenancy::check_owner(Right right, const Claim* earlier) {
     if (claim_.input != input) throw UnprovenInput(explain(kOtherInput), input);
   }
   claim_.input = input;
-  if (right == Right::none && !may_rerun_ && folder_.is_finished()) {
-    // A script may have had more to do with it.
+  if (right == Right::none && folder_.is_finished()) {
+    if (has_line(folder_, line_)) throw Repeat(describe_repeat(folder_.root(), folder_.job_name()));
     throw Refusal(fmt::format(
-        "{} holds a finished run. If its results are missing, go on from its last checkpoint with "
-        "LANDFALL_RERUN=on. For a new run, choose another folder",
-        folder_.path().string()));
+        "{} holds a finished run. For a new run, choose another name or folder. To go on from its "
+        "last checkpoint, first run `landfall checkpoints {} --resume-as {}`",
+        folder_.path().string(), quote_for_shell(folder_.root()), folder_.job_name()));
   }
 }
 
@@ -339,41 +337,18 @@ void Tenancy::check() const {
   if (newest < number_) throw DiskError(EIDRM, lease().parent_path().string() + " is gone");
 }
 
-void Tenancy::release(bool is_finished) const {
+void Tenancy::release(bool has_ended) const {
   check();
-  const Path claim = home_of_mark();
+  const Path claim = folder_.path_of_claim(is_held() ? number_ : follows_.value_or(0));
   if (is_held()) {
-    folder_.storage().rename(lease(), claim / (is_finished ? kFinishedFile : kReleasedFile));
-  } else if (is_finished && folder_.has_sealed()) {
-    folder_.storage().rename(claim / own_mark(), claim / (own_mark() + finished_suffix()));
+    folder_.storage().rename(lease(), claim / (has_ended ? kEndedFile : kReleasedFile));
+  } else if (has_ended && folder_.has_sealed()) {
+    folder_.storage().rename(
+        claim / own_mark(), claim / fmt::format("{}{}{:016x}", own_mark(), kEndedInfix, claim_.id));
   } else {
     return;
   }
   for (const Path& each : {claim, folder_.path()}) folder_.storage().sync_folder(each);
-}
-
-std::string Tenancy::finished_suffix() const {
-  return fmt::format("{}{:016x}", kFinishedInfix, claim_.id);
-}
-
-void Tenancy::mark_failed(const char* file) {
-  const std::uint64_t number = find() ? number_ : newest_number();
-  const Path claim = folder_.path_of_claim(number);
-  const std::string mark = folder_.taken_mark(number).value_or("");
-  if (mark.ends_with(finished_suffix())) {
-    folder_.storage().rename(claim / mark, claim / mark.substr(0, mark.find(kFinishedInfix)));
-  } else if (is_held()) {
-    try {
-      folder_.storage().create(claim / file);
-    } catch (const DiskError& error) {
-      if (!error.is_lack_of_room()) throw;
-      if (folder_.claim_has(number, kFinishedFile))
-        folder_.storage().rename(claim / kFinishedFile, claim / kReleasedFile);
-    }
-  } else {
-    return;
-  }
-  folder_.storage().sync_folder(claim);
 }
 
 }  // namespace landfall::disk

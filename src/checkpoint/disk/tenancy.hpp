@@ -15,6 +15,11 @@ struct Superseded : Refusal {
       : Refusal("a later job has taken over " + folder.path().string()) {}
 };
 
+/// The folder's run has finished, by the line that is now run again.
+struct Repeat : Refusal {
+  using Refusal::Refusal;
+};
+
 /// The checkpoints are the job's only if its standard input is as `input` describes it.
 struct UnprovenInput : Refusal {
   UnprovenInput(const std::string& reason, const InputMark& mark) : Refusal(reason), input(mark) {}
@@ -59,16 +64,11 @@ class Tenancy {
   /// Throws Superseded if another job has taken the folder since.
   void check() const;
   /// Whether it has a claim, or at least has shut out the last job.
-  bool can_mark_finished() const { return is_held() || has_displaced_; }
-  Path home_of_mark() const {
-    return folder_.path_of_claim(is_held() ? number_ : follows_.value_or(0));
-  }
-  void release(bool is_finished) const;
-  /// Needs only the claim's id. Overrules release(true), whether that comes before or after.
-  /// `file` is kFailedFile or kKilledFile.
-  void mark_failed(const char* file);
-  /// Before take(). The user knows that the run is not done, whatever its folder says.
-  void allow_rerun(bool allows) { may_rerun_ = allows; }
+  bool can_record_end() const { return is_held() || has_displaced_; }
+  /// `has_ended` is whether the job has nothing more to do.
+  void release(bool has_ended) const;
+  /// Before take(). As in finished_mark.hpp, or 0 under another launcher.
+  void set_line(std::uint64_t line) { line_ = line; }
 
   const Folder& folder() const { return folder_; }
   const Claim& claim() const { return claim_; }
@@ -86,7 +86,6 @@ class Tenancy {
   std::string own_mark() const;
   /// The same, until it has seen that the last job has added nothing.
   std::string pending_mark() const;
-  std::string finished_suffix() const;
   Key find_newest_sealed() const;
   std::uint64_t view_of(std::uint64_t newest) const;
   bool is_superseded(std::uint64_t newest, Right right) const;
@@ -105,7 +104,7 @@ class Tenancy {
   std::uint64_t number_ = 0;
   std::uint64_t next_ = 1;  ///< The number that the claim is to get.
   bool has_displaced_ = false;
-  bool may_rerun_ = false;
+  std::uint64_t line_ = 0;
   std::optional<std::uint64_t> follows_;  ///< The newest claim when the folder was examined.
 };
 

@@ -17,8 +17,8 @@
 #include "base/log.hpp"
 #include "base/version.hpp"
 #include "base/waiting.hpp"
+#include "bootstrap/launcher_ending.hpp"
 #include "checkpoint/disk/desk.hpp"
-#include "checkpoint/disk/finished_mark.hpp"
 #include "checkpoint/disk/owners.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/disk/writer_link.hpp"
@@ -143,7 +143,7 @@ class Writer {
         if (std::exchange(closed_at, ending.news) != ending.news) drain_.close();
         if (ending.is_complete) {
           // If a rank is missing, the backup still needs the folder.
-          if (node_ == 0 && desk_.has_all_ranks()) release(ending.is_finished);
+          if (node_ == 0 && desk_.has_all_ranks()) drain_.release(ending.is_finished);
           desk_.exit(0);
         }
         if (const Desk::Ending now = desk_.ending(); !now.is_complete && now.news == ending.news)
@@ -159,13 +159,8 @@ class Writer {
     if (last_open) serve(*last_open);
     keep_lease();
     drain_.close();
-    if (node_ == 0) release(false);
+    if (node_ == 0) drain_.release(false);
     desk_.exit(0);
-  }
-
-  void release(bool is_finished) {
-    if (is_finished) ask_for_confirmations(tenancy_);
-    drain_.release(is_finished);
   }
 
   /// Each rank calls a new writer only once it misses the old one.
@@ -206,6 +201,8 @@ class Writer {
     } catch (const UnprovenInput& refusal) {
       desk_.answer(request, kRefused,
                    fields_of(refusal.what(), refusal.input[0], refusal.input[1]));
+    } catch (const Repeat& refusal) {
+      desk_.answer(request, kRepeated, {refusal.what()});
     } catch (const Refusal& refusal) {
       desk_.answer(request, kRefused, {refusal.what()});
     } catch (const DiskError& error) {
@@ -249,7 +246,7 @@ class Writer {
       claim.input = {number_at(request, 14), number_at(request, 15)};
       tenancy_ = Tenancy(folder_, claim, number_at(request, 12));
     }
-    tenancy_.allow_rerun(settings_.reruns);
+    tenancy_.set_line(own_line());
     drain_.open(number_at(request, 2) != 0 ? Tenancy::Right::resume : Tenancy::Right::none,
                 {time_to_notice(), settings_.grace});
     return fields_of(tenancy_.is_held(), tenancy_.view());

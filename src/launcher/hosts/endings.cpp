@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "checkpoint/run_end.hpp"
 #include "launcher/keeper.hpp"
 
 namespace landfall {
@@ -33,11 +34,17 @@ void Endings::print_once(int node, const std::string& label, const std::string& 
     log_line("{}{}", label, text);
 }
 
+/// A launcher exits so only if the ranks of all machines have exited with 0. A rank's own 75 is a
+/// failure, which has last words.
+bool Endings::has_succeeded(int node, int status) const {
+  return status == 0 || (status == kStoppedStatus && !has_last_words(node));
+}
+
 void Endings::note_exit(int node, int status, Duration now) {
   last_exit_at_ = now;
   if (!has_last_words(node) || !last_words_.at(node).starts_with(kLeaves)) ended_at_ = now;
-  // A launcher exits with 0 only if the ranks of all machines have.
-  if (status == 0) {
+  if (has_succeeded(node, status)) {
+    success_ = status;
     succeeded_at_ = succeeded_at_.value_or(now);
   } else if (has_last_words(node)) {
     failures_.push_back({last_words_.at(node), status, now});
@@ -45,7 +52,7 @@ void Endings::note_exit(int node, int status, Duration now) {
 }
 
 int Endings::conclude(int interrupt) const {
-  if (succeeded_at_) return 0;
+  if (succeeded_at_) return success_;
   const auto is_late = [&](const Failure& each) {
     return last_exit_at_.value_or(each.at) - each.at <= span_;
   };

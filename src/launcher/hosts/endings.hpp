@@ -29,6 +29,7 @@ class Endings {
   std::optional<Duration> last_exit_at() const { return last_exit_at_; }
   /// The same, without launchers that have left the others to go on.
   std::optional<Duration> ended_at() const { return ended_at_; }
+  bool has_succeeded(int node, int status) const;
   /// Prints the cause of a failure, and returns the command's exit status.
   int conclude(int interrupt) const;
 
@@ -48,6 +49,7 @@ class Endings {
   std::map<int, std::string> last_words_;
   std::vector<Failure> failures_;
   std::optional<Duration> succeeded_at_;
+  int success_ = 0;  ///< The exit status then.
   std::optional<Duration> last_exit_at_;
   std::optional<Duration> ended_at_;
   Duration lost_heard_at_{};  ///< The last sign of life from any host that was then lost.

@@ -305,7 +305,8 @@ class Head {
   }
 
   void note_exit(int node, int status) {
-    if (status != 0 && (WIFSIGNALED(status) || !endings_.has_last_words(node))) {
+    if (WIFSIGNALED(status) ||
+        !(endings_.has_last_words(node) || endings_.has_succeeded(node, WEXITSTATUS(status)))) {
       // It has refused its options, or cannot listen. The others would wait for it in vain.
       const bool has_refused =
           WIFEXITED(status) && (WEXITSTATUS(status) == 2 || now_ - started_at_ < kTimeToListen);

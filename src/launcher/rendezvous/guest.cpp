@@ -55,7 +55,7 @@ std::vector<Fields> Guest::advance(Time now) {
     connection_->watch_while_idle(party_.longest_silence());
   }
   for (Fields& fields : messages) {
-    has_succeeded_ |= is_message(fields, message::kSucceeded, 0);
+    has_succeeded_ |= is_message(fields, message::kSucceeded, 1);
     has_heard_failure_ |= is_message(fields, message::kFailed, 1);
     if (is_message(fields, message::kDetours, 1)) detours_ = meeting_.detours.accept(fields[1]);
     if (is_message(fields, message::kAnswer, 1)) ++answers_, part_.reset();

@@ -95,13 +95,13 @@ void Hub::receive(int node, const Fields& fields, Time now) {
     const auto job = PartialJob::from(fields);
     if (job > partial_job_) broadcasts_.push_back(fields);
     partial_job_ = std::max(partial_job_, job);
-  } else if (is_message(fields, message::kAllFinished, 1)) {
-    std::set<int>& nodes = have_finished_program_[fields[1]];
-    if (nodes.insert(node).second && std::ssize(nodes) == party_.nodes)
-      broadcasts_.push_back(fields);
+  } else if (is_message(fields, message::kRepeat, 0)) {
+    if (!std::exchange(is_repeat_, true)) broadcasts_.push_back(fields);
+  } else if (is_message(fields, message::kStopped, 0)) {
+    has_stopped_ = true;
   } else if (is_message(fields, message::kBye, 0)) {
     if (finished_.insert(node).second && has_succeeded())
-      broadcasts_.push_back({message::kSucceeded});
+      broadcasts_.push_back({message::kSucceeded, has_stopped_ ? message::kStopped : ""});
   }
 }
 

@@ -65,8 +65,9 @@ class Hub {
   bool started_ = false;
   bool closed_ = false;
   bool failed_ = false;
+  bool is_repeat_ = false;
+  bool has_stopped_ = false;
   PartialJob partial_job_;
-  std::map<std::string, std::set<int>> have_finished_program_;
   std::vector<Fields> broadcasts_;
 };
 

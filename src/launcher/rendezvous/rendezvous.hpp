@@ -20,32 +20,32 @@ inline constexpr const char* kJoin = "join";
 /// The packed bytes of the node's ranks. With a further field, the gather has no deadline.
 inline constexpr const char* kPart = "part";
 inline constexpr const char* kBye = "bye";  ///< The node's ranks are gone. Follows any `failed`.
+inline constexpr const char* kStopped = "stopped";  ///< A job has, before its end. Precedes `bye`.
 /// A random word, by which a guest is known again. Precedes `join`.
 inline constexpr const char* kTicket = "ticket";
 // From node 0.
 /// The address that reached the rendezvous. Behind the hub, also a tag that no other job has.
 inline constexpr const char* kStart = "start";
-inline constexpr const char* kAnswer = "answer";        ///< All parts, by node.
-inline constexpr const char* kDetours = "detours";      ///< Its further addresses. See Detours.
-inline constexpr const char* kSucceeded = "succeeded";  ///< On every node. Guests echo it.
+inline constexpr const char* kAnswer = "answer";    ///< All parts, by node.
+inline constexpr const char* kDetours = "detours";  ///< Its further addresses. See Detours.
+/// On every node. Then kStopped, if any has sent that. Guests echo the first word.
+inline constexpr const char* kSucceeded = "succeeded";
 /// The ticket. A guest that lost its connection begins the next with this, and node 0 echoes it.
 inline constexpr const char* kReturn = "return";
 // Both ways. Node 0 passes the first of each on to all.
 /// Why no gather can succeed any more. Then the node, if that is the exit of one of its ranks.
 inline constexpr const char* kClosed = "closed";
 inline constexpr const char* kFailed = "failed";  ///< Why the job failed, or was not joined.
+inline constexpr const char* kRepeat = "repeat";  ///< This line has finished its job before.
 // Both ways, in a run with a job that lacks some of its ranks.
 /// As in PartialJob. Node 0 passes on each that is later than all before.
 inline constexpr const char* kPartialJob = "partial job";
-/// The number of an MPI program for which `landfall finished` has said yes to all ranks of the
-/// node. Node 0 passes it on once it has it from all.
-inline constexpr const char* kAllFinished = "all finished";
 
 }  // namespace message
 
 /// How far a job has come that lacks some ranks of the run, such as its output servers.
 struct PartialJob {
-  enum Stage : std::uint8_t { joined, left, left_and_may_rerun };
+  enum Stage : std::uint8_t { joined, left };
 
   std::uint64_t program = 0;  ///< How often its ranks had called MPI_Init.
   std::uint64_t number = 0;   ///< How many such jobs they have joined.

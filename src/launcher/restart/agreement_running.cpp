@@ -48,6 +48,7 @@ void AttemptAgreement::note_reaped(Reaping reaping) {
   History& history = self_.history;
   if (reaping.stored.exists()) history.stored = reaping.stored;
   history.ranks_have_left = reaping.ranks_have_left;
+  history.has_stopped = reaping.has_stopped;
   history.has_succeeded = self_.phase == LauncherPhase::running;
   if (reaping.blamed_place >= 0 && !reaping.have_stopped_to_move && !self_.is_stalled) {
     history.blamed_launcher = plan_.members.at(reaping.blamed_place).launcher;
@@ -155,6 +156,7 @@ void AttemptAgreement::await_outcome() {
   std::map<Fate, int> first_places;
   int listed = 0;
   bool may_hear = false;
+  bool has_stopped = self_.history.has_stopped;
   const bool is_told_to_end = self_.is_leaving || self_.interrupted;
   const auto await = [&](bool is_heard) {
     if (is_heard) waiting_since_ = awake_;
@@ -164,6 +166,7 @@ void AttemptAgreement::await_outcome() {
     const int place = place_of(id);
     if (place < 0) continue;
     ++listed;
+    has_stopped |= peer.fate == Fate::succeeded && peer.status.history.has_stopped;
     int& first = first_places.emplace(peer.fate, place).first->second;
     first = std::min(first, place);
     if (peer.fate == Fate::unknown && !peer.has_exited()) await(peer.is_present);
@@ -194,7 +197,7 @@ void AttemptAgreement::await_outcome() {
   } else if (!first_places.contains(Fate::unknown)) {
     first_places.contains(Fate::failed_after_leaving)
         ? end(LauncherPhase::failed, cause(Fate::failed_after_leaving))
-        : end(LauncherPhase::succeeded, "");
+        : end(LauncherPhase::succeeded, has_stopped ? "stopped" : "");
   } else if (first_places.contains(Fate::failed_after_leaving)) {
     // Not `failed`, which would end a restart that the missing may have had reason to begin.
     end(LauncherPhase::left, cause(Fate::failed_after_leaving));

@@ -137,8 +137,8 @@ void AttemptAgreement::inform_successor() {
   Vote& vote = self_.vote;
   const History& history = self_.history;
   if (history.ballot == 0) return;
-  const bool may_be_finished = (progress_ == RankProgress::left && !may_rerun_) ||
-                               history.has_succeeded || history.ranks_have_left;
+  const bool may_be_finished =
+      progress_ == RankProgress::left || history.has_succeeded || history.ranks_have_left;
   vote.ran = may_restart() && !may_be_finished ? history.ballot : 0;
   vote.restarts = history.restarts;
   vote.roll = self_.roll->version();

@@ -44,6 +44,7 @@ struct Reaping {
   int blamed_place = -1;
   int short_place = -1;          ///< Its lack of memory made the ranks here give up.
   bool ranks_have_left = false;  ///< In good order, and their run was not cut short.
+  bool has_stopped = false;      ///< A job has, of its own accord.
   bool have_started = true;
   bool have_joined = true;   ///< Any of them has joined a Job.
   bool saw_silence = false;  ///< Their error was that some node went unheard.
@@ -106,8 +107,6 @@ class AttemptAgreement {
 
   // About the attempt here, while the phase is `running` or `ending`.
   void note_progress(RankProgress progress) { progress_ = progress; }
-  /// Their last Job had LANDFALL_RERUN.
-  void note_may_rerun(bool may_rerun) { may_rerun_ = may_rerun; }
   /// `steps` grows with each step of any rank here.
   void note_pace(std::uint64_t steps, double steps_per_second);
   /// This time does not count towards --step-timeout.
@@ -348,7 +347,6 @@ class AttemptAgreement {
   bool has_news_ = true;
   bool job_has_failed_ = false;
   bool has_stopped_to_move_ = false;  ///< In the attempt of the history.
-  bool may_rerun_ = false;
   bool leaves_with_all_ = false;
   bool saw_first_attempt_ = false;  ///< Otherwise it may not know of launchers that were lost.
   bool is_input_repeatable_ = true;

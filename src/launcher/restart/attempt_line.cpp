@@ -12,9 +12,10 @@ namespace {
 /// be missing, with a `closed` and a `failed` after it.
 constexpr std::size_t kMostMissing = 3;
 
-/// Any number of messages about partial jobs may come between those.
+/// Any number of these may come between those.
 bool counts_as_missing(const Fields& envelope) {
-  return envelope[3] != message::kPartialJob && envelope[3] != message::kAllFinished;
+  return envelope[3] != message::kPartialJob && envelope[3] != message::kRepeat &&
+         envelope[3] != message::kStopped;
 }
 
 }  // namespace

@@ -76,8 +76,7 @@ bool AttemptFence::pause_leavers(Duration passed) {
 
 bool AttemptFence::holds_only_results() const {
   if (supervisor_.holds_only_results()) return true;
-  if (!supervisor_.settings().checkpoint_dir.empty() || supervisor_.outcome().may_rerun())
-    return false;
+  if (!supervisor_.settings().checkpoint_dir.empty()) return false;
   return std::ranges::any_of(find_helpers(ProcessTable(), {}), [](const Process& each) {
     return each.parent != ::getpid() && is_filter(each);
   });

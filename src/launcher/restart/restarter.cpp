@@ -9,7 +9,6 @@
 
 #include "base/clock.hpp"
 #include "base/format.hpp"
-#include "checkpoint/disk/writer_link.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
 #include "launcher/restart/data_probe.hpp"
@@ -115,8 +114,6 @@ class Restarter {
     if (legacy_) legacy_->close(agreement_);
     legacy_.reset();  // Before the port is free for a successor.
     if (mesh_) mesh_->finish();
-    disk::revoke(false_marks_, disk::kKilledFile, disk::patience_of(settings_));
-    if (phase() == LauncherPhase::succeeded) disk::confirm(marks_, disk::patience_of(settings_));
     return conclude();
   }
 
@@ -369,7 +366,6 @@ class Restarter {
     if (const int late = attempt_->line.late_place(); late >= 0) supervisor.outcome().blame(late);
     if (outcome.failed()) agreement_.note_failure(outcome.cause());
     const int ranks = attempt_->launch.end_rank() - attempt_->launch.first_rank();
-    agreement_.note_may_rerun(outcome.may_rerun());
     agreement_.note_progress(progress_of(attempt_->launch, outcome));
     if (!supervisor.is_over()) return;
 
@@ -378,10 +374,7 @@ class Restarter {
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
-    disk::add_marks(marks_, supervisor.outcome().programs().sound_marks());
-    // A restart that goes back to the disk must not find the run finished.
-    false_marks_ = supervisor.outcome().programs().false_marks();
-    disk::begin_revoking(false_marks_, disk::kKilledFile);
+    ended_jobs_.merge(outcome.programs().ended_jobs());  // The next attempt may skip them.
     // The job restored before it moved, so one that does not now has given up.
     if (would_undo_move()) checkpoints_.forget_leave();
     const RunEnd end = outcome.end(ranks, would_undo_move());
@@ -393,6 +386,7 @@ class Restarter {
                             .blamed_place = mesh_ ? outcome.blamed_node() : -1,
                             .short_place = mesh_ ? outcome.short_node() : -1,
                             .ranks_have_left = end != RunEnd::cut_short,
+                            .has_stopped = end == RunEnd::stopped,
                             .have_started = supervisor.has_started_ranks(),
                             .have_joined = outcome.has_joined_a_job(),
                             .saw_silence = mesh_ && outcome.has_unheard_node(),
@@ -414,7 +408,8 @@ class Restarter {
   }
 
   int conclude() const {
-    if (phase() == LauncherPhase::succeeded) return 0;
+    if (phase() == LauncherPhase::succeeded)
+      return conclude_run(launch_, settings_, ended_jobs_, !agreement_.status().cause.empty());
     tell_of_failure(agreement_, rules_, interrupt_, mesh_ ? mesh_->trouble_meeting() : "");
     return interrupt_ != 0 ? 128 + interrupt_ : std::max(last_status_, 1);
   }
@@ -437,8 +432,7 @@ class Restarter {
   std::vector<std::pair<LauncherId, Fields>> early_;
   StatusReader reader_{rules_.places, launchers()};
   std::shared_ptr<const Roll> announced_roll_;
-  disk::FinishedMarks marks_;
-  disk::FinishedMarks false_marks_;  ///< Of the last attempt here.
+  std::set<JobFolder> ended_jobs_;
   Adviser adviser_;
   int interrupt_ = 0;
   int last_status_ = 0;

@@ -26,8 +26,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, follows, tag, is_fi
                                    is_trial, restarts, members, lenders, roll, base, input, faults,
                                    paces, move, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
-                                   has_succeeded, ranks_have_left, blamed_launcher, short_launcher,
-                                   is_excused, saw_silence, was_slow, pace, paces, move)
+                                   has_succeeded, ranks_have_left, has_stopped, blamed_launcher,
+                                   short_launcher, is_excused, saw_silence, was_slow, pace, paces,
+                                   move)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherId, launcher, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)

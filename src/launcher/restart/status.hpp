@@ -157,6 +157,7 @@ struct History {
   Faults faults{};               ///< Of the attempts before it.
   bool has_succeeded = false;    ///< The ranks here exited with 0, before any failure.
   bool ranks_have_left = false;  ///< As in Reaping.
+  bool has_stopped = false;      ///< The same.
   int blamed_launcher = -1;
   int short_launcher = -1;  ///< Its lack of memory made the ranks here give up.
   /// No rank was started, or those here could not reach the others to form a Job. So the next
@@ -329,7 +330,8 @@ struct Status {
   // Where it answers a DataProbe.
   std::vector<IpAddress> data_addresses;
   std::uint16_t data_port = 0;
-  std::string cause;  ///< Of the last attempt's failure, or of the end.
+  std::string
+      cause;  ///< Of the last attempt's failure, or of the end. Of a success, if it stopped.
   std::optional<AttemptPlan> proposal;
   /// Followers that have yet to catch up. Node 0 lists them, and its members repeat the list.
   Incarnations newcomers;

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "checkpoint/disk/drain.hpp"
+#include "checkpoint/disk/finished_mark.hpp"
 #include "judge.hpp"
 #include "scheduler.hpp"
 
@@ -104,7 +105,10 @@ struct Node final : Drain::Host {
       while (!has_news && world.scheduler.now() < due) world.scheduler.sleep(100ms);
     }
     drain.close();
-    if (node == 0) drain.release(is_finished);
+    if (node != 0) return;
+    drain.release(is_finished);
+    // As the job's caller does.
+    if (is_finished && !world.may_fail) mark_finished(tenancy.folder());
   }
 
   World& world;

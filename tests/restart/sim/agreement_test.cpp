@@ -358,15 +358,6 @@ TEST(LoneSpares, LetNoJobRunAgainWhoseRanksHadLeft) {
   EXPECT_EQ(job.phase(4), LauncherPhase::idle);
 }
 
-TEST(LoneSpares, LetAScriptGoOnThatMayRerunItsJobs) {
-  Job job(5);
-  job.launchers[1].note_may_rerun(true);
-  job.launchers[1].note_progress(RankProgress::left);
-  job.run_for(10ms);
-  replace_members(job);
-  EXPECT_EQ(job.phase(4), LauncherPhase::running);
-}
-
 /// Launcher 1 of two has left in good order. A spare has died before.
 Job pair_after_a_shutdown(int spares) {
   Job job(5, false, 2, spares);

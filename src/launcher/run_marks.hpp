@@ -1,0 +1,33 @@
+#pragma once
+
+#include <future>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "launcher/launch.hpp"
+#include "settings/settings.hpp"
+
+// What `landfall run` reads and writes in the folders of its jobs, as their outermost caller. A
+// stalled disk holds these up only for a while.
+
+namespace landfall {
+
+/// --checkpoint-dir, which may be empty, and the job's name.
+using JobFolder = std::pair<std::string, std::string>;
+
+/// A hash of the command, the number of ranks and the working folder.
+std::uint64_t hash_line(const Launch& launch);
+
+/// Whether this line has finished the job that the launcher's own settings name. Says so if it has.
+bool has_line_finished(const Launch& launch, const Settings& settings);
+
+/// On a thread that is left behind if the run fails meanwhile.
+std::future<void> begin_to_sync_results();
+
+/// Once all ranks of the run have succeeded, and their results are synced. Marks the jobs that have
+/// ended unless any has stopped, and gives the launcher's exit status.
+int conclude_run(const Launch& launch, const Settings& settings, const std::set<JobFolder>& ended,
+                 bool has_stopped);
+
+}  // namespace landfall
