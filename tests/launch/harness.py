@@ -5,6 +5,7 @@ import ctypes
 import errno
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -20,6 +21,7 @@ LANDFALL = str(BIN / "landfall")
 GATHER = str(BIN / "gather_rank")
 STEPPER = str(BIN / "stepping_rank")
 PATIENCE = 60  # Seconds. Only a hang takes this long.
+STOPPED = 75
 SKIPPED = 77
 PORTS_OF_A_TEST = 32
 NOTE_FOLDERS = ("/dev/shm", "/var/tmp")
@@ -200,7 +202,10 @@ class LaunchTest(unittest.TestCase):
             started.finish()
 
     def succeeds(self, started):
-        self.assertEqual(started.finish(), 0, started.text)
+        """Checks that the run has finished, or has stopped if its ranks have that step."""
+        line = " ".join(started.process.args)
+        stops = line.startswith(f"{LANDFALL} run ") and re.search(r" unfinished(@\d)?(\s|$)", line)
+        self.assertEqual(started.finish(), STOPPED if stops else 0, started.text)
         return started.text
 
     def stops(self, started, number):
