@@ -6,7 +6,7 @@ endif()
 # that C programs pay nothing for finding it in `pkg-config --libs landfall`.
 add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 memory.F90 geometry.c
                                     descriptor.c exchange.f90 join_mpi.f90 typed.F90 checkpoint.f90
-                                    flush_units.f90 offer_calls.c stop.c checkpoint_disk.f90 checkpoint_hooks.f90
+                                    flush_units.f90 stop.c checkpoint_disk.f90 checkpoint_hooks.f90
                                     landfall.f90)
 add_library(Landfall::fortran ALIAS landfall_fortran)
 set_target_properties(landfall_fortran PROPERTIES

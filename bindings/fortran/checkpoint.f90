@@ -4,6 +4,7 @@ module landfall3_checkpoint
   use landfall2_status
   use landfall2_job
   use landfall2_memory
+  use landfall2_flush_units
   implicit none
   private
   public :: lf_array, array_of, lf_checkpoint, lf_restore, lf_saved_sizes
@@ -38,9 +39,6 @@ module landfall3_checkpoint
   end interface
 
   interface
-    subroutine offer_calls() bind(c, name="lf_fortran_offer_calls")
-    end subroutine
-
     integer(c_int) function c_checkpoint(job, step, arrays, forms, count) &
       bind(c, name="lf_checkpoint_forms")
       import
@@ -118,7 +116,7 @@ contains
 
     status = array_status(arrays)
     if (status == LF_OK) then
-      call offer_calls()
+      call offer_flush_of_log()
       status = c_checkpoint(job%handle, step, places_of(arrays), forms_of(arrays), &
         size(arrays, kind=c_size_t))
     end if

@@ -155,7 +155,8 @@ LANDFALL_API lf_status lf_before_checkpoint(lf_job* job, int (*hook)(void* conte
                                             uint64_t* id);
 /** The hook is not started again. */
 LANDFALL_API lf_status lf_remove_hook(lf_job* job, uint64_t id);
-/* Only for the Fortran module, which shows this thread's next checkpoint its libgfortran. */
+/* Only for the Fortran module. This thread's next checkpoint calls `flush` for Fortran's standard
+ * output, and ignores the others. */
 LANDFALL_API void lf_offer_fortran_calls(void (*write)(void*), void (*inquire)(void*),
                                          void (*flush)(void*));
 

@@ -20,7 +20,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can be late |
 | [dead-local-disk-loses-machine](dead-local-disk-loses-machine.md) | A machine whose `/var/tmp` had failed was lost at the next restart |
-| [discarded-fortran-file-before-join-ends-job](discarded-fortran-file-before-join-ends-job.md) | A cut Fortran file that was discarded before the join ends the job |
 | [dropped-plan-in-two-rounds-ends-job](dropped-plan-in-two-rounds-ends-job.md) | A dead link ends the job after a dropped plan whose vote has two rounds |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
@@ -79,7 +78,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
 | [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that raced with its target's `mprotect` could kill that PE |
 | [read-only-disk-erases-vote-and-trace](read-only-disk-erases-vote-and-trace.md) | A successor on a read-only disk erased its vote and trace |
-| [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` has removed ends the job |
 | [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
 | [resumed-launcher-holds-back-errors](resumed-launcher-holds-back-errors.md) | After a suspension, one silent launcher held back all errors for 6 s |
@@ -98,7 +96,6 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
 | [suspended-job-with-output-server-is-ended](suspended-job-with-output-server-is-ended.md) | A suspended job with an output server was ended |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
-| [unflushable-fortran-ends-sound-program](unflushable-fortran-ends-sound-program.md) | A checkpoint ends a sound Fortran program whose units it cannot flush |
 | [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
 | [unpacked-checkpoints-without-claims-are-not-refused](unpacked-checkpoints-without-claims-are-not-refused.md) | Checkpoints that were unpacked without their claims were not noticed |
 | [unseen-server-death-counts-as-finished](unseen-server-death-counts-as-finished.md) | A run counts as finished if its output server dies unseen |
@@ -113,6 +110,9 @@ The README's [known issues](../../README.md#known-issues) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [discarded-fortran-file-before-join-ends-job](discarded-fortran-file-before-join-ends-job.md) | A cut Fortran file that was discarded before the join ends the job |
+| [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` has removed ends the job |
+| [unflushable-fortran-ends-sound-program](unflushable-fortran-ends-sound-program.md) | A checkpoint ends a sound Fortran program whose units it cannot flush |
 | [resumed-pair-lets-heir-restore-older-checkpoint](resumed-pair-lets-heir-restore-older-checkpoint.md) | A pair that resumed on a read-only disk let an heir restore an older checkpoint |
 | [filter-ended-by-launcher-counts-as-finished](filter-ended-by-launcher-counts-as-finished.md) | A run counted as finished though the launcher had ended its filter |
 | [resumed-mpi-job-is-ended](resumed-mpi-job-is-ended.md) | A suspended MPI program was ended as it resumed |

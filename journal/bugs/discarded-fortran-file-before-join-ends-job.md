@@ -6,8 +6,6 @@
 
 **Cause.** Failed writes are now [seen before the join too](output-lost-before-join-is-not-seen.md). Neither `status='replace'` nor another program's removal excuses one.
 
-**Open.** No fix was tried. The watch stays, since a checkpoint over lost output is worse.
-
 **Not chosen.** To excuse a file that is replaced. A loop that replaces one snapshot and copies it away each time would then have a cut copy confirmed.
 
-**Test.** `known.discarded-fortran-file-before-join-ends-job`.
+**Gone** with its cause: the library no longer reads libgfortran's memory or watches its writes. The program [registers its units](../fortran-output.md). The script of this bug was deleted.

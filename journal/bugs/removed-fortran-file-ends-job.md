@@ -1,7 +1,5 @@
 # A cut Fortran file that `rm` has removed ends the job
 
-**Open.** A fix was built and undone.
-
 **Found by** an independent tester (a model).
 
 **How it showed.** A model removed a cut snapshot with `rm`, and wrote it again. The checkpoint ended the job. 0.5.0 went on.
@@ -16,4 +14,4 @@ The attempt ends, and the error says how to discard the file.
 **Tried and dropped.** To excuse it once the lost bytes are written again under the same path. Snapshots that are moved away from one path often have equal parts, such as zeros, so a cut one would pass.
 To keep a descriptor of the file would keep its room on the full disk.
 
-**Test.** The expected failure `known.removed-fortran-file-ends-job`.
+**Gone** with its cause: the library no longer reads libgfortran's memory or watches its writes. The program [registers its units](../fortran-output.md). The script of this bug was deleted.

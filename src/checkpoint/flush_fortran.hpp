@@ -1,24 +1,17 @@
 #pragma once
 
-#include <sys/types.h>
+#include <future>
+#include <vector>
 
-#include <optional>
-#include <string>
+// A FLUSH waits for a statement that is under way on its unit, and the caller itself may be in the
+// list of one. So each has a thread of its own.
 
 namespace landfall {
 
-/// Flushes the units that were last written to, in each copy of libgfortran that the process has.
-/// A flush of any other would drop what it has read ahead, or wait for a READ. Says what failed, if
-/// output is lost.
-std::optional<std::string> flush_fortran();
+/// Flushes Fortran's standard output, or gives up after a second.
+void flush_fortran_log();
 
-enum class BusyUnits { skip, await };
-
-/// For a process that ends, on behalf of the thread `waiter`. Another may compute within a
-/// statement for hours. Says whether it has skipped such a unit that holds earlier output.
-bool flush_fortran_at_end(pid_t waiter, BusyUnits busy);
-
-/// From here on, a flush also reports writes that failed before it.
-void watch_fortran();
+/// For a process that ends. Begins to flush libgfortran's standard units, and those of all files.
+std::vector<std::future<void>> begin_last_fortran_flush();
 
 }  // namespace landfall

@@ -160,7 +160,7 @@ std::optional<std::string> flush_buffers() {
                     "program has dealt with that, let it call std::cout.clear()",
                     std::generic_category().message(error)));
   }
-  if (const auto loss = flush_fortran()) losses.note(*loss);
+  flush_fortran_log();
   flush_c_streams(losses);
   return losses.first();
 }
@@ -169,7 +169,6 @@ std::optional<std::string> flush_buffers() {
 
 void prepare_output() {
   watch_cout();
-  watch_fortran();
   // A full buffer ends within a line, to which the next attempt's first would be glued.
   const bool is_unbuffered = ::__fbufsize(stdout) == 1;
   if (!is_unbuffered) ::setlinebuf(stdout);

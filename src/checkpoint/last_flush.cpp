@@ -1,7 +1,6 @@
 #include "landfall/last_flush.hpp"
 
 #include <stdio_ext.h>
-#include <unistd.h>
 
 #include <chrono>
 #include <cstdio>
@@ -9,7 +8,7 @@
 #include <thread>
 
 #include "base/blocked_signals.hpp"
-#include "base/quiet_thread.hpp"
+#include "checkpoint/aside.hpp"
 #include "checkpoint/flush_fortran.hpp"
 #include "checkpoint/flush_output.hpp"
 
@@ -45,18 +44,6 @@ void flush_all(bool keep) {
   if (!keep) _IO_list_unlock();
 }
 
-/// In a thread that is left behind if it takes too long. Without a thread it takes that risk.
-auto begin_aside(auto flush) {
-  const auto task = std::make_shared<std::packaged_task<decltype(flush())()>>(flush);
-  auto done = task->get_future();
-  try {
-    start_quiet_thread([task] { (*task)(); }).detach();
-  } catch (const Error&) {
-    (*task)();
-  }
-  return done;
-}
-
 }  // namespace
 
 void detail::flush_within(std::chrono::milliseconds patience) noexcept try {
@@ -70,14 +57,11 @@ void detail::flush_within(std::chrono::milliseconds patience) noexcept try {
 
 void detail::flush_fortran_within(std::chrono::milliseconds patience) noexcept try {
   static std::atomic<bool> has_waited_in_vain = false;
-  const auto deadline = std::chrono::steady_clock::now() + patience;
-  const auto begin = [waiter = ::gettid()](BusyUnits busy) {
-    return begin_aside([=] { return flush_fortran_at_end(waiter, busy); });
-  };
-  std::future<bool> has_skipped = begin(BusyUnits::skip);
-  if (has_skipped.wait_until(deadline) == std::future_status::ready && has_skipped.get() &&
-      !has_waited_in_vain)
-    has_waited_in_vain = begin(BusyUnits::await).wait_until(deadline) != std::future_status::ready;
+  // A statement that has outlasted one wait would outlast the next too.
+  const auto deadline = std::chrono::steady_clock::now() + patience / (has_waited_in_vain ? 10 : 1);
+  for (const std::future<void>& flush : begin_last_fortran_flush()) {
+    if (flush.wait_until(deadline) != std::future_status::ready) has_waited_in_vain = true;
+  }
 } catch (const std::exception&) {
   // It needs memory too.
 }

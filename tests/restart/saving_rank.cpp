@@ -6,7 +6,6 @@
 // With OWN_BOOTSTRAP=N in the environment, it joins through a Bootstrap of its own, in which the
 // launcher's rank R is rank R * N. With OWN_BOOTSTRAP=files, its ranks meet in the folder.
 
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
@@ -260,13 +259,6 @@ void buffer_for_a_slow_reader() {
   }).detach();
 }
 
-/// Through a plug-in, so that libgfortran comes after the library.
-void call_fortran(const std::string& plug_in, const char* procedure) {
-  void* const library = ::dlopen(plug_in.c_str(), RTLD_NOW);
-  if (library == nullptr) throw std::runtime_error("cannot load " + plug_in);
-  reinterpret_cast<void (*)()>(::dlsym(library, procedure))();
-}
-
 /// Removes `mark` and what follows it, and returns the latter.
 std::string take_suffix(std::string& text, char mark) {
   const std::size_t at = text.find(mark);
@@ -315,12 +307,6 @@ void take_output_step(const std::string& action, const std::string& value) {
     std::clog.rdbuf(nullptr);
   } else if (action == "clog_pipe") {
     buffer_for_a_slow_reader();
-  } else if (action == "fortran") {
-    call_fortran(value, "write_history");
-  } else if (action == "fortran_echo") {
-    call_fortran(value, "echo_line");
-  } else if (action == "fortran_reader") {
-    std::thread(call_fortran, value, "await_command").detach();
   } else {
     throw std::runtime_error("unknown action " + action);
   }

@@ -586,52 +586,24 @@ class C(LaunchTest):
 
 class Fortran(C):
     PROGRAM = "fortran_restart"
-    MODEL = BIN / "libbuffering_model.so"
 
-    def test_units_are_flushed_at_a_checkpoint(self):
-        job = self.launch("--max-restarts 1", BIN / "buffering_rank")
-        self.assertEqual(self.succeeds(job).count("buffered"), 1)
-        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+    def logged(self, *command):
+        """libgfortran buffers its standard output only if that is a file."""
+        self.succeeds(self.launch("--max-restarts 1", "sh", "-c", 'exec "$@" >> printed', "sh",
+                                  *command))
+        return (self.folder / "printed").read_text()
 
-    def test_units_are_flushed_under_a_driver_in_another_language(self):
-        self.succeeds(self.launch("--max-restarts 1", SAVER, f"fortran={self.MODEL}#0", "save=1#0",
-                                  "raise=9#0"))
-        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
+    def test_the_log_is_flushed_at_a_checkpoint(self):
+        self.assertEqual(self.logged(BIN / "buffering_rank"), "buffered\n")
 
-    def test_units_are_flushed_if_others_have_the_same_file(self):
-        self.succeeds(self.launch("--max-restarts 1", BIN / "buffering_rank", "share"))
-        for name in ("plain", "wide", "stream", "number"):
-            self.assertEqual((self.folder / name).read_text(), "buffered\n", name)
+    def test_the_log_of_a_hidden_and_stripped_library_is_flushed(self):
+        self.assertEqual(self.logged(BIN / "hidden_buffering_rank"), "buffered\n")
 
-    def test_binary_output_to_a_pipe_is_flushed(self):
-        job = self.launch("--max-restarts 1", "bash", "-c", 'set -o pipefail; "$@" | cat', "sh",
-                          BIN / "buffering_rank", "share")
-        self.assertIn("binary", self.succeeds(job))
+    def test_the_log_is_flushed_under_a_driver_in_c(self):
+        self.assertEqual(self.logged(BIN / "buffering_driver"), "buffered\n")
 
-    def test_a_pipe_keeps_its_input_if_units_have_the_same_file(self):
-        for action in ("read", "readwrite"):
-            with self.subTest(action):
-                (self.folder / "letter").write_text("")
-                self.succeeds(self.launch("--max-restarts 1", "sh", "-c", 'echo ab | "$@"', "sh",
-                                          BIN / "buffering_rank", "share", action))
-                self.assertEqual((self.folder / "letter").read_text(), "b\n")
-
-    def test_a_pipe_keeps_its_input_if_the_rank_holds_its_other_end(self):
-        for action in ("read", "readwrite"):
-            with self.subTest(action):
-                (self.folder / "letter").write_text("")
-                self.succeeds(self.launch("--max-restarts 1", "sh", "-c",
-                                          'echo ab | "$@" 9> /dev/stdin', "sh",
-                                          BIN / "buffering_rank", "share", action))
-                self.assertEqual((self.folder / "letter").read_text(), "b\n")
-
-    def test_units_of_a_static_library_are_flushed(self):
-        job = self.launch("--max-restarts 1", BIN / "static_buffering_rank")
-        self.assertEqual(self.succeeds(job).count("buffered"), 1)
-
-    def test_units_of_a_hidden_and_stripped_library_are_flushed(self):
-        job = self.launch("--max-restarts 1", BIN / "hidden_buffering_rank")
-        self.assertEqual(self.succeeds(job).count("buffered"), 1)
+    def test_a_print_may_take_a_checkpoint_in_its_list(self):
+        self.assertEqual(self.logged(BIN / "buffering_rank", "within"), "buffered\n1\n")
 
     def test_a_plugin_keeps_its_own_library_beside_a_static_one(self):
         # libgfortran's own CLOSE takes its locks in both orders.
@@ -639,59 +611,6 @@ class Fortran(C):
         self.succeeds(self.launch("--max-restarts 1", BIN / "plugin_host",
                                   BIN / "libwriting_plugin.so", env={"TSAN_OPTIONS": options}))
         self.assertEqual((self.folder / "diagnosis").read_text(), "written\n")
-
-    def test_a_static_library_that_was_linked_with_0_4_0_is_flushed(self):
-        self.succeeds(self.launch("--max-restarts 1", BIN / "old_buffering_driver", "line"))
-        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
-
-    def test_a_static_library_without_a_flush_is_flushed(self):
-        self.succeeds(self.launch("--max-restarts 1", BIN / "static_buffering_driver", "line"))
-        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
-        self.assertEqual((self.folder / "line").read_text(), "buffered")
-
-    def test_a_static_library_without_an_inquire_may_close_a_standard_unit(self):
-        self.succeeds(self.launch("--max-restarts 1", BIN / "static_buffering_driver", "line",
-                                  "silence"))
-        self.assertEqual((self.folder / "chatter").read_text(), "buffered\n")
-        self.fails(self.launch("--max-restarts 1", BIN / "stripped_buffering_driver", "line",
-                               "silence"), "link with")
-
-    def test_a_library_whose_records_differ_is_refused(self):
-        def launch(fields):
-            return self.launch("--max-restarts 1", SAVER,
-                               f"fortran={BIN}/libother_libgfortran{fields}.so", "save=1")
-
-        self.assertIn("flushed unit 6", self.succeeds(launch(4)))
-        for fields in (3, 5, 6):
-            with self.subTest(fields):
-                self.fails(launch(fields), "does not know this version of libgfortran")
-
-    def test_a_stripped_library_without_a_flush_is_refused_unless_it_has_no_buffers(self):
-        driver = BIN / "stripped_buffering_driver"
-        self.fails(self.launch("--max-restarts 1", driver), "cannot flush", "static libgfortran")
-        self.succeeds(self.launch("--max-restarts 1", driver, env={"GFORTRAN_UNBUFFERED_ALL": "y"}))
-
-    def test_a_thread_that_waits_for_input_holds_up_no_checkpoint(self):
-        job = self.launch("--max-restarts 1", SAVER, f"fortran={self.MODEL}#0",
-                          f"fortran_reader={self.MODEL}#0", "sleep=1#0", "save=1#0", "raise=9#0",
-                          stdin=subprocess.PIPE)
-        self.addCleanup(job.process.stdin.close)
-        self.assertIn("from step 1", self.succeeds(job))
-        self.assertEqual((self.folder / "history").read_text(), "buffered\n")
-
-    def test_a_checkpoint_leaves_the_input_where_it_is(self):
-        lines = [str(number) for number in range(10, 50)]
-        (self.folder / "case").write_text("\n".join(["title", *lines, ""]))
-        source = self.enterContext((self.folder / "case").open("rb", buffering=0))
-        source.seek(len("title\n"))
-        echo = f"fortran_echo={self.MODEL}"
-        job = self.launch("--max-restarts 1", SAVER, echo, "save=1", *[echo] * 39, stdin=source)
-        self.assertEqual(re.findall("read (.*)", self.succeeds(job)), lines)
-
-    def test_a_unit_that_cannot_be_flushed_ends_the_attempt(self):
-        job = self.launch("--max-restarts 1", "sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", SAVER,
-                          f"fortran={self.MODEL}#0", "limit_files=4#0", "save=1#0", "restore")
-        self.assertRegex(self.succeeds(job), "the beginning: .*cannot flush .*history: File too")
 
 
 if __name__ == "__main__":
