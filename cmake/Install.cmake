@@ -29,8 +29,10 @@ landfall_install(${CMAKE_INSTALL_BINDIR} TARGETS landfall-bench brinewave)
 landfall_install(${CMAKE_INSTALL_LIBDIR}/landfall TARGETS landfall-pmi)
 
 install(DIRECTORY include/landfall TYPE INCLUDE)
-install(FILES LICENSE CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATAROOTDIR}/doc/landfall)
-install(DIRECTORY docs examples DESTINATION ${CMAKE_INSTALL_DATAROOTDIR}/doc/landfall)
+# The manual, with all that it links to.
+install(FILES README.md CHANGELOG.md LICENSE debian-packages.txt
+        DESTINATION ${CMAKE_INSTALL_DATAROOTDIR}/doc/landfall)
+install(DIRECTORY docs examples journal DESTINATION ${CMAKE_INSTALL_DATAROOTDIR}/doc/landfall)
 
 if(TARGET landfall_shmem)
   # Other OpenSHMEM libraries have headers of the same names, so these get a folder of their own.

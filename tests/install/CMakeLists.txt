@@ -8,3 +8,8 @@ endforeach()
 set_tests_properties(install.package install.moved_prefix PROPERTIES RESOURCE_LOCK install_manifest)
 # It compiles the whole library again.
 set_tests_properties(install.git_url PROPERTIES TIMEOUT 1200 PROCESSORS 8 COST 1000)
+
+# The cases `package` and `moved_prefix` check the installed manual in the same way.
+add_test(NAME install.links COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_links.py ${PROJECT_SOURCE_DIR})
+add_test(NAME install.link_checker COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/test_check_links.py)
+set_tests_properties(install.links install.link_checker PROPERTIES LABELS no-sanitizer)

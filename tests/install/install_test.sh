@@ -93,6 +93,7 @@ END
 use_prefix() {
   local prefix=$1 language
   [[ $("$prefix/bin/landfall" --version) == *"$version"* ]] || fail "--version"
+  "$checkout/tests/install/check_links.py" "$prefix/share/doc/landfall"
   [[ ! -e $prefix/include/shmem.h ]] || fail "shmem.h would collide with another library's"
   [[ $(find "$prefix" -type f -exec readelf -d {} + 2>/dev/null) != *"$build/"* ]] ||
     fail "an installed file searches the build folder"
