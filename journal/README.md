@@ -12,6 +12,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | 0.4.0 | `f7e08b6` |
 | 0.4.1 | `9e31a9b` |
 | 0.5.0 | `7ea058bb` |
+| 0.5.1 | `fd5331a3` |
 
 [`bugs/`](bugs/README.md) has an entry for each bug since 0.4.0, and [cost-of-0.5.1](cost-of-0.5.1.md) times the latest fixes.
 
