@@ -5,7 +5,7 @@ and the test. All testers were models.
 
 ## Open, in whole or in part
 
-The README's [known issues](../../README.md#known-issues) say how to avoid them.
+The [known issues](../../docs/known-issues.md) say how to avoid them.
 
 | Entry | Bug |
 |---|---|

@@ -209,7 +209,7 @@ add_replay(fabric_cuts old_completion_frees_no_frame 7700846)
 add_replay(hidden_queue_pause once_ended 3200000075)
 add_replay(late_engines waits_for_cores_are_no_distance 260)
 
-# Expected failures: the README lists them under "Known issues". Each pattern bounds how late an error is.
+# Expected failures: docs/known-issues.md lists them. Each pattern bounds how late an error is.
 set(late "P4: rank [0-9]+ had no error")
 set(by "${late} .* which is")
 set(wrong "P4: rank [0-9]+ was given the wrong cause: node [0-9]+ [(][^)]*[)]")

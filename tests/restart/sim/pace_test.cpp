@@ -196,7 +196,7 @@ TEST(SlowMachines, EndNoJobWhoseLaunchersArePartedAtTheMove) {
   EXPECT_TRUE(job.launchers[0].has_settled_votes()) << job.launchers[0].status().cause;
 }
 
-// These show the README's known issues.
+// These show bugs of docs/known-issues.md.
 
 TEST(KnownIssues, AHangGoesUnnoticedWhileNoLaunchersAreInTouch) {
   PacedJob job(1, 5s);

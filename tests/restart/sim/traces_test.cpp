@@ -260,7 +260,7 @@ TEST(Records, OnADeadDiskDoNotDoForASuccessorIfAThirdWasTheHeir) {
   EXPECT_EQ(job.launchers[0].status().history.ballot, 1);
 }
 
-// These show the README's known issues.
+// These show bugs of docs/known-issues.md.
 
 TEST(KnownIssues, ADeadDiskStopsAChangeOfMembersThatNeedsItsVote) {
   Job job(5, false, 2, 1);
