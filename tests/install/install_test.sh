@@ -34,6 +34,12 @@ with_cmake() {
   run_programs "$(<"$folder/launcher.txt")" "$folder"/*.out
 }
 
+# Usage: first_program LANGUAGE PAGE
+first_program() {
+  awk -v fence='```' -v language="$1" \
+    'found && $0 == fence { exit } found; $0 == fence language { found = 1 }' "$checkout/$2"
+}
+
 with_pkg_config() {
   local prefix=$1 flags
   PKG_CONFIG_PATH=$(dirname "$(find "$prefix" -name landfall.pc)")
@@ -43,6 +49,10 @@ with_pkg_config() {
   c++ -std=c++20 consumer/alltoall.cpp "${flags[@]}" -o cpp.out
   cc -std=c99 -pedantic-errors consumer/alltoall.c "${flags[@]}" -o c.out
   gfortran consumer/alltoall.f90 "${flags[@]}" -o fortran.out
+  first_program cpp README.md >readme.cpp
+  c++ -std=c++20 readme.cpp "${flags[@]}" -o readme
+  first_program fortran docs/porting.md >porting.f90
+  mpifort.openmpi porting.f90 "${flags[@]}" -o porting
   read -ra flags < <(pkg-config --cflags --libs landfall-shmem)
   cc consumer/alltoall_shmem.c "${flags[@]}" -o shmem.out
   run_programs "$prefix/bin/landfall" {cpp,c,fortran,shmem}.out
