@@ -101,6 +101,7 @@ int main(int argc, char** argv) try {
   landfall::add_count(app, "--rounds", "Drains to time", rounds, 1, INT_MAX);
   CLI11_PARSE(app, argc, argv);
   landfall::Job job;
+  if (!landfall::environment_value("LANDFALL_JOB")) job.set_name("drain-bench");
   measure(job, state, block, rounds);
   return 0;
 } catch (const std::exception& error) {

@@ -9,6 +9,7 @@
 
 #include "landfall/landfall.hpp"
 #include "settings/checked_option.hpp"
+#include "settings/settings.hpp"
 #include "slowest_rank.hpp"
 
 namespace {
@@ -111,6 +112,7 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
 
   landfall::Job job;
+  if (!landfall::environment_value("LANDFALL_JOB")) job.set_name("restart-bench");
   Model model(job, bytes);
   every > 0 ? run_for_ever(model, every) : measure_costs(model, rounds);
   return 0;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <filesystem>
 #include <system_error>
 
@@ -66,6 +67,8 @@ Outcome run_steps(landfall::Job& job, Model& model, const Options& options, Repo
 }
 
 void simulate(landfall::Job& job, const Options& options) {
+  if (const char* given = std::getenv("LANDFALL_JOB"); given == nullptr || *given == '\0')
+    job.set_name("brinewave");
   const bool draws = job.rank() == 0 && !options.picture.empty();
   if (draws) require_writable(options.picture);
 

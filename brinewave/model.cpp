@@ -58,9 +58,10 @@ int Model::restore(landfall::Job& job, const Sea& sea) {
                         ? job.restore(cells_, along, focusing_owed_, audit_.totals())
                         : job.restore(cells_, along, focusing_owed_, audit_.totals(), saved);
   if (saved != sea) {
-    throw CheckFailed(fmt::format(
-        "the checkpoint is of --grid {}x{} --seed {}, and this run has --grid {}x{} --seed {}",
-        saved.cells_x, saved.cells_y, saved.seed, sea.cells_x, sea.cells_y, sea.seed));
+    throw CheckFailed(
+        fmt::format("the checkpoint is of --grid {}x{} --seed {}, and this run has --grid {}x{} "
+                    "--seed {}. Another sea needs another folder",
+                    saved.cells_x, saved.cells_y, saved.seed, sea.cells_x, sea.cells_y, sea.seed));
   }
   slab_.set_along(along);
   return static_cast<int>(step.value_or(0));

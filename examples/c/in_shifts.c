@@ -17,6 +17,7 @@ static void check(lf_status status) {
 int main(void) {
   lf_job* job = NULL;
   check(lf_join(&job));
+  if (getenv("LANDFALL_JOB") == NULL) check(lf_set_name(job, "in_shifts"));
   double sum = 0;
   const lf_array state[] = {{&sum, sizeof sum}};
   uint64_t step = 0;

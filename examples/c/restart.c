@@ -19,6 +19,7 @@ static void check(lf_status status) {
 int main(void) {
   lf_job* job = NULL;
   check(lf_join(&job));
+  if (getenv("LANDFALL_JOB") == NULL) check(lf_set_name(job, "restart"));
   const char* restarts = getenv("LANDFALL_RESTARTS");
   const bool crashes = lf_rank(job) == 1 && restarts != NULL && strcmp(restarts, "0") == 0;
 

@@ -7,10 +7,12 @@ program in_shifts
   integer, parameter :: steps = 100, shift = 40
   type(lf_job) :: job
   double precision, target :: total
-  integer :: step, last, on_disk
+  integer :: step, last, on_disk, name_length
   logical :: is_safe
 
   call lf_join(job)
+  call get_environment_variable("LANDFALL_JOB", length=name_length)
+  if (name_length == 0) call lf_set_name(job, "in_shifts")
   total = 0
   step = 0
   call lf_restore(job, step, [lf_array(total)])

@@ -13,7 +13,7 @@ program mpi_halos
   double precision, target :: height(0:cells + 1), speed(cells)
   integer(int64) :: own_bits, bits
   character(12) :: argument
-  integer :: rank, ranks, left, right, step, steps, cell, error
+  integer :: rank, ranks, left, right, step, steps, cell, error, name_length
 
   call mpi_init(error)
   call mpi_comm_rank(MPI_COMM_WORLD, rank, error)
@@ -28,6 +28,8 @@ program mpi_halos
   speed = 0
   step = 0
   call lf_join_mpi(MPI_COMM_WORLD, job)
+  call get_environment_variable("LANDFALL_JOB", length=name_length)
+  if (name_length == 0) call lf_set_name(job, "mpi_halos")
   call lf_restore(job, step, [lf_array(height), lf_array(speed)])
   call say("begins after step")
 

@@ -9,9 +9,11 @@ program restart
   double precision, allocatable, target :: field(:, :)
   real, target :: time
   character(8) :: restarts
-  integer :: step, first
+  integer :: step, first, name_length
 
   call lf_join(job)
+  call get_environment_variable("LANDFALL_JOB", length=name_length)
+  if (name_length == 0) call lf_set_name(job, "restart")
   call get_environment_variable("LANDFALL_RESTARTS", restarts)
   allocate (field(40, 25 + lf_rank(job)), source=0d0)
   time = 0

@@ -60,11 +60,8 @@ inline constexpr const char* kClaimRequest = "claim";
 /// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored, an
 /// InputMark, the launchers' numbers for the run, the attempt and this launcher, and 1 if the job
 /// should leave this machine after its next checkpoint, or else 0. Then the last hash that a
-/// kFolderRequest gave, and the inode of the pipe that the InputMark is about, or 0.
+/// kFolderRequest gave, and 1 if this launcher is a coordinator.
 inline constexpr const char* kNewestRequest = "newest";
-/// Fields: kind, rank, the InputMark of a stored checkpoint. A socket is attached, for 1 if that
-/// pipe gives the same, or else 0.
-inline constexpr const char* kInputRequest = "input";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
 /// Fields: kind, rank, job, sequence, step, the rank's surroundings, an InputMark, and 1 if it

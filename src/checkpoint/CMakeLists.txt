@@ -9,9 +9,9 @@ set_target_properties(landfall-writer PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/landfall)
 
 add_library(landfall_checkpoint OBJECT area.cpp array_forms.cpp checkpoints.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
-                                       flush_fortran.cpp input_watch.cpp
+                                       flush_fortran.cpp
                                        registration.cpp disk_copies.cpp writer_line.cpp
-                                       exit_status.cpp piped_input.cpp)
+                                       exit_status.cpp)
 target_sources(landfall_checkpoint PRIVATE watched_cout.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
                                           PRIVATE PkgConfig::SODIUM)

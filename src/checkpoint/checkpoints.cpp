@@ -112,13 +112,11 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   if (disk_) {
     disk_->open(DiskCopies::Purpose::save);
     disk_->forget_loaded();
-    disk_->input().update(false);
   }
   vacate_spare();
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
-  if (disk_) attempt([&] { disk_->input().require_known(); });
   attempt([&] { holder_.claim(); });
   catch_up();
   if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
@@ -315,9 +313,7 @@ std::optional<Offer> Checkpoints::agree_on_offer() {
   attempt([&] { offer = find_offer(); });
   agree(offer ? std::optional(offer->step) : std::nullopt);
   if (offer) {
-    if (!disk_) return offer;
-    disk_->open(DiskCopies::Purpose::resume_from_memory);
-    disk_->input().update(!confirmed_);
+    if (disk_) disk_->open(DiskCopies::Purpose::resume_from_memory);
     return offer;
   }
   if (holder_.has_lost_checkpoint())
@@ -326,12 +322,6 @@ std::optional<Offer> Checkpoints::agree_on_offer() {
   if (!offer && holder_.has_lost_checkpoint())
     holder_.note_refusal("finds no checkpoint, though its job has had one");
   if (!offer && !loss_.empty()) give_up();
-  if (disk_ && registration_.name().empty()) {
-    // The first checkpoint, which would fail for the same reason, may be hours away.
-    disk_->input().update(false);
-    attempt([&] { disk_->input().require_known(); });
-    agree(0);
-  }
   if (!offer) return offer;
   // The restore makes it the launchers' checkpoint, which they keep under this Job's name.
   attempt([&] { holder_.claim(); });

@@ -149,25 +149,16 @@ void DiskCopies::check_nodes(bool may_refuse) {
 }
 
 bool DiskCopies::claim(Purpose purpose) {
-  if (purpose != Purpose::resume_from_memory) input_.require_knowable();
   const disk::Identity self = registration_.identity();
   const LauncherNumbers numbers = holder_.numbers();
   // Only a job that needs the disk's checkpoint has to wait for a disk that stalls.
   const Duration patience =
       purpose == Purpose::load ? settings_.startup_timeout : settings_.silence;
-  const auto ask = [&](const InputMark& input) {
-    return line_->ask(
-        disk::kOpen,
-        fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program, self.commands,
-                  self.command, self.folder, self.input, numbers.run, numbers.attempt,
-                  self.input_hash.value_or(0), view_, numbers.launcher, input[0], input[1]),
-        patience);
-  };
-  WriterLine::Answer answer = ask({});
-  if (answer.kind == disk::kRefused && answer.values.size() > 1) {
-    const InputMark stored{number_at(answer.values, 1), number_at(answer.values, 2)};
-    if (input_.matches(stored)) answer = ask(stored);
-  }
+  const WriterLine::Answer answer =
+      line_->ask(disk::kOpen,
+                 fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program,
+                           self.commands, self.command, numbers.run, numbers.attempt, view_),
+                 patience);
   is_repeat_ = answer.kind == disk::kRepeated;
   if (is_repeat_) {
     log_line("{}", answer.values.at(0));
@@ -226,7 +217,6 @@ std::optional<Offer> DiskCopies::load() {
       log_line("going back to the {}checkpoint of step {} in {}", has_met_damage ? "older " : "",
                step, registration_.checkpoint_dir());
     }
-    input_.note_load();
     return loaded_ = Offer{step, {*own}};
   }
 }
@@ -276,7 +266,7 @@ void DiskCopies::vacate(Area& own, std::uint64_t sequence) {
 
 void DiskCopies::store(std::uint64_t sequence, const Offer& checkpoint) {
   line_->keep_only(confirmed_);
-  if (!loaded_) line_->store(sequence, checkpoint.step, checkpoint.pieces, input_.mark());
+  if (!loaded_) line_->store(sequence, checkpoint.step, checkpoint.pieces);
   stored_step_ = checkpoint.step;
 }
 

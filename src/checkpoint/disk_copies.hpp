@@ -2,7 +2,6 @@
 
 #include "checkpoint/area.hpp"
 #include "checkpoint/holder.hpp"
-#include "checkpoint/piped_input.hpp"
 #include "checkpoint/writer_line.hpp"
 
 namespace landfall {
@@ -22,7 +21,6 @@ class DiskCopies {
 
   /// Claims the folder, unless that is done. Throws Error(Code::mismatch) if it is not this job's.
   void open(Purpose purpose);
-  PipedInput& input() { return input_; }
   /// The newest checkpoint that is whole on disk, with this rank's own piece. Unless it is
   /// forgotten, the next checkpoint is taken for its restore, and is not written again.
   std::optional<Offer> load();
@@ -67,7 +65,6 @@ class DiskCopies {
   const Registration& registration_;
   const Holder& holder_;
   Together together_;
-  PipedInput input_{job_, registration_, holder_};
   Settings settings_ = settings_from_environment();
   bool is_first_on_node_ = true;
   std::optional<WriterLine> line_;

@@ -10,6 +10,7 @@
 
 #include "base/hash.hpp"
 #include "base/limit_hint.hpp"
+#include "base/shell.hpp"
 #include "base/waiting.hpp"
 #include "bootstrap/launcher_ending.hpp"
 #include "checkpoint/flush_output.hpp"
@@ -39,11 +40,26 @@ Holder::Holder(Job& job, const Registration& registration)
         "only some of the ranks have LANDFALL_CHECKPOINT_DIR: give it to all, as with `mpirun -x`");
   }
   if (range[4] != 0) throw Error(Code::invalid_argument, kEmptyCheckpointDir);
-  if (range[0] == ~range[1]) return;
+  if (range[0] == ~range[1]) {
+    if (registration.name().empty()) require_name();
+    return;
+  }
   throw Error(Code::mismatch,
               fmt::format("the ranks disagree on the job's name, which is '{}' here: give set_name "
                           "the same on all",
                           registration.name()));
+}
+
+void Holder::require_name() const {
+  const std::string& folder = registration_.checkpoint_dir();
+  if (folder.empty()) return;
+  const std::string reason = fmt::format(
+      "is in a job without a name, which a checkpoint folder needs. Add `--job NAME` to `landfall "
+      "run`, or give each job its own, as in: LANDFALL_JOB=NAME ./model. If an earlier release has "
+      "stored this run, first run `landfall checkpoints {} --resume-as NAME`",
+      quote_for_shell(folder));
+  note_refusal(reason);
+  throw Error(Code::mismatch, fmt::format("rank {} {}", job_.rank(), reason));
 }
 
 void Holder::give_up(const std::string& reason) const {
@@ -105,8 +121,8 @@ void Holder::claim() {
   if (registration_.job().empty()) {
     const std::string reason = fmt::format(
         "is in a job that has {} of the launcher's {} ranks. Such a job restarts only from the "
-        "disk: add --checkpoint-dir, or leave out --max-restarts",
-        job_.size(), registration_.ranks());
+        "disk: add --checkpoint-dir{}, or leave out --max-restarts",
+        job_.size(), registration_.ranks(), registration_.name().empty() ? " and --job" : "");
     note_refusal(reason);
     throw Error(Code::mismatch, reason);
   }
@@ -127,22 +143,7 @@ LauncherNumbers Holder::numbers() const {
   if (socket_ < 0) return {};
   const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
   const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
-  return {number(3), number(4), number(5), number(7), number(9)};
-}
-
-std::optional<InputMark> Holder::fed_input(std::uint64_t pipe) const {
-  if (socket_ < 0 || pipe == 0) return std::nullopt;
-  const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
-  const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
-  if (number(8) != pipe) return std::nullopt;
-  return InputMark{number(1), number(2)};
-}
-
-bool Holder::compare_input(const InputMark& stored) const {
-  const Fd answers = ask(kInputRequest, {std::to_string(stored[0]), std::to_string(stored[1])});
-  // The launcher limits this wait. Another question shows that it still answers.
-  for (; !wait_readable(answers, clock_now() + 100ms); numbers()) job_.check();
-  return unpack(receive(answers).bytes).at(0) == "1";
+  return {number(3), number(4), number(5), number(7), number(8)};
 }
 
 void Holder::note_folder(std::uint64_t view) const {

@@ -39,8 +39,8 @@ struct LauncherNumbers {
 /// none, and the calls do nothing.
 class Holder {
  public:
-  /// Collective. Throws Error(Code::mismatch) unless all ranks give the Job the same name, and all
-  /// or none have a --checkpoint-dir.
+  /// Collective. Throws Error(Code::mismatch) unless all ranks give the Job the same name, which it
+  /// may lack only if it needs none, and all or none have a --checkpoint-dir.
   Holder(Job& job, const Registration& registration);
 
   /// Flushes the program's output, and ends the job if any is lost.
@@ -50,11 +50,6 @@ class Holder {
   void claim();
   AttemptProgress progress() const;
   LauncherNumbers numbers() const;
-  /// What the launcher has fed to the pipe with that inode. Nothing if it feeds no such pipe, or if
-  /// no later run could compare so much.
-  std::optional<InputMark> fed_input(std::uint64_t pipe) const;
-  /// Whether the launcher's input agrees with `stored`. It may have to wait for those bytes.
-  bool compare_input(const InputMark& stored) const;
   void note_refusal(const std::string& reason) const { tell(kFolderRefusedRequest, {reason}); }
   /// The Job uses its --checkpoint-dir. `view` is as in disk::Tenancy.
   void note_folder(std::uint64_t view) const;
@@ -70,6 +65,7 @@ class Holder {
   bool has_lost_checkpoint() const { return has_lost_checkpoint_; }
 
  private:
+  void require_name() const;
   void tell(const char* kind, Fields arguments, int attached = -1) const;
   /// Gives the socket on which the launcher answers.
   Fd ask(const char* kind, Fields arguments) const;

@@ -19,7 +19,6 @@
 #include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "checkpoint/flush_output.hpp"
-#include "checkpoint/input_watch.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -109,8 +108,7 @@ disk::Identity describe_self() {
   const std::string program = std::filesystem::path(command.c_str()).filename();
   if (!command.empty()) command.pop_back();
   std::ranges::replace(command, '\0', ' ');
-  std::error_code ignored;
-  return {"", 0, program, 0, command, std::filesystem::current_path(ignored), find_input_file()};
+  return {"", 0, program, 0, command};
 }
 
 }  // namespace
@@ -135,9 +133,7 @@ Registration::Registration(const Bootstrap& bootstrap)
 }
 
 Registration::Shares Registration::shares() const {
-  const Settings settings = settings_from_environment();
-  const bool needs_input = settings.job.empty() && !settings.checkpoint_dir.empty();
-  Shares shares{command_, 0, needs_input ? hash_standard_input() : 0};
+  Shares shares{command_, 0};
   randombytes_buf(&shares[1], sizeof shares[1]);
   return shares;
 }
@@ -149,20 +145,9 @@ void Registration::joined(const Shares& sums) {
   checkpoint_dir_ = settings.checkpoint_dir;
   if (!checkpoint_dir_.empty()) identity_ = describe_self();
   identity_.commands = sums[0];
-  identity_.input_hash = sums[2];
   if (has_all_ranks_) job_ = std::to_string(sums[1]);
   if (can_restart_ || !checkpoint_dir_.empty()) prepare_output();
   tell(kJobJoinedRequest, {job_, std::to_string(sums[0])});
-}
-
-void Registration::require_identity() const {
-  if (!name_.empty() || checkpoint_dir_.empty() || !has_read_unknown_input()) return;
-  const std::string reason =
-      "may have read standard input from a pipe that Landfall could not look at first, so a later "
-      "run could not tell whether it has the same standard input. Name the job, as in: mpirun -x "
-      "LANDFALL_JOB=sea ./model, or: env LANDFALL_JOB=sea ./model";
-  if (can_restart_) tell(kFolderRefusedRequest, {reason});
-  throw Error(Code::mismatch, reason);
 }
 
 void Registration::left() const { tell(kJobLeftRequest, {job_}); }

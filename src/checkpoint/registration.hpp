@@ -13,9 +13,8 @@ namespace landfall {
 /// whose checkpoint it holds. That is apart from the Bootstrap, which may be the program's own.
 class Registration {
  public:
-  /// Summed over the ranks: a hash of their command lines, a number for this Job alone, and a hash
-  /// of the standard input if the disk needs that.
-  using Shares = std::array<std::uint64_t, 3>;
+  /// Summed over the ranks: a hash of their command lines, and a number for this Job alone.
+  using Shares = std::array<std::uint64_t, 2>;
 
   /// Before the Job forms.
   explicit Registration(const Bootstrap& bootstrap);
@@ -48,9 +47,6 @@ class Registration {
   const std::string& checkpoint_dir() const { return checkpoint_dir_; }
   /// Without the name and the ranks.
   const disk::Identity& identity() const { return identity_; }
-
-  /// Throws Error(Code::mismatch) if identity() does not cover the input that has been read.
-  void require_identity() const;
 
   /// The program has said that its run is to go on after this Job.
   bool is_unfinished() const { return is_unfinished_; }

@@ -212,7 +212,7 @@ void WriterLine::post(Letter letter) {
 void WriterLine::tell(const Fields& message) { post({message.at(0), 0, {{message, nullptr}}}); }
 
 void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
-                       const std::vector<HeldPiece>& pieces, const InputMark& input) {
+                       const std::vector<HeldPiece>& pieces) {
   Letter letter{disk::kStored, sequence};
   for (auto next = pieces.begin(); next != pieces.end();) {
     const std::shared_ptr<const Fd> file = next->file;
@@ -227,8 +227,8 @@ void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
     // Descriptors that wait for a paused writer would use up the limit on those in flight.
     letter.packets.emplace_back(std::move(message), file->get() == memory_.get() ? nullptr : file);
   }
-  letter.packets.emplace_back(
-      disk::fields_of(disk::kStored, sequence, step, pieces.size(), input[0], input[1]), nullptr);
+  letter.packets.emplace_back(disk::fields_of(disk::kStored, sequence, step, pieces.size()),
+                              nullptr);
   post(std::move(letter));
 }
 

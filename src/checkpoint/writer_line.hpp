@@ -43,8 +43,7 @@ class WriterLine {
 
   /// It replaces any earlier message of its kind.
   void tell(const Fields& message);
-  void store(std::uint64_t sequence, std::uint64_t step, const std::vector<HeldPiece>& pieces,
-             const InputMark& input);
+  void store(std::uint64_t sequence, std::uint64_t step, const std::vector<HeldPiece>& pieces);
   /// The memory of all other checkpoints may now change.
   void keep_only(std::uint64_t sequence);
   /// Only the node's first rank is told any.

@@ -169,11 +169,15 @@ int resume_as(const std::string& dir, const std::string& name) {
   std::erase_if(jobs, [](const Folder& each) { return !each.has_sealed(); });
   auto source = std::ranges::find(jobs, parse_job_name(name), &Folder::job_name);
   if (source == jobs.end()) source = std::ranges::find(jobs, "", &Folder::job_name);
-  const auto owner = source == jobs.end() ? std::nullopt : find_owner(*source);
+  // A finished run may be an earlier member of an ensemble.
+  const auto is_unfinished = [](const Folder& each) { return !each.is_finished(); };
+  if (source == jobs.end() && std::ranges::count_if(jobs, is_unfinished) == 1)
+    source = std::ranges::find_if(jobs, is_unfinished);
+  const auto owner = source == jobs.end() ? std::nullopt : find_owner(*source, true);
   if (!owner) {
-    throw Error(
-        Code::invalid_argument,
-        fmt::format("{} holds no checkpoint of job '{}', or of a job with no name", dir, name));
+    throw Error(Code::invalid_argument, fmt::format("{} holds no checkpoint of job '{}', of a job "
+                                                    "with no name, or of just one unfinished job",
+                                                    dir, name));
   }
   if (!source->newest()) {
     throw Error(Code::invalid_argument, fmt::format("every checkpoint in {} is damaged or missing",
@@ -203,8 +207,8 @@ int resume_as(const std::string& dir, const std::string& name) {
     storage.rename(source->path(), target.path());
   }
   storage.sync_folder(source->root());
-  fmt::print("{} ranks with LANDFALL_JOB={} will go on from {}\n", owner->ranks, name,
-             source->root().string());
+  fmt::print("{} ranks with LANDFALL_JOB={} will go on from the checkpoints of {} in {}\n",
+             owner->ranks, name, disk::name_job(source->job_name()), source->root().string());
   return 0;
 }
 

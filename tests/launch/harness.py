@@ -104,6 +104,8 @@ class Started:
 
 
 class LaunchTest(unittest.TestCase):
+    job_name = "sea"  # Of each job that is given no other.
+
     def setUp(self):
         folder = tempfile.TemporaryDirectory()
         self.addCleanup(folder.cleanup)
@@ -177,7 +179,7 @@ class LaunchTest(unittest.TestCase):
                      if not key.startswith(("LANDFALL_", "SLURM_", "PMI"))}
         log = self.folder / f"log{len(self.started)}"
         environment = {**inherited, "LAUNCH_TEST": self.mark, "LAUNCH_LOG": str(log),
-                       "LANDFALL_RUN_ID": "test", **(env or {})}
+                       "LANDFALL_RUN_ID": "test", "LANDFALL_JOB": self.job_name, **(env or {})}
         self.started.append(Started(command, log, env=environment, cwd=self.folder, **options))
         return self.started[-1]
 

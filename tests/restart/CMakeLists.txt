@@ -122,15 +122,13 @@ foreach(class Failures Room Stalls Endings Sleepers Superseded StandIns Racks Dr
   add_restart_tests(disk ${class})
   set_tests_properties(restart.disk.${class} PROPERTIES LABELS no-sanitizer)
 endforeach()
-add_executable(reading_rank reading_rank.c)
-target_link_libraries(reading_rank PRIVATE landfall)
 add_executable(partial_rank partial_rank.cpp)
 target_link_libraries(partial_rank PRIVATE landfall)
 add_library(dying_command MODULE dying_command.c)
 target_compile_definitions(dying_command PRIVATE _GNU_SOURCE)
 set_target_properties(dying_command PROPERTIES C_VISIBILITY_PRESET default
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-add_restart_tests(owners Inputs FedInputs Members Copies CopiesWithoutClaims Restarts Adoptions
+add_restart_tests(owners Members Copies CopiesWithoutClaims StoredRuns Advice Restarts Adoptions
                   LateClaims Losses)
 set_tests_properties(restart.owners.Adoptions restart.owners.LateClaims restart.owners.Losses
                      PROPERTIES LABELS no-sanitizer)
@@ -146,9 +144,7 @@ foreach(class Sshfs SshfsOfAColleague PowerCuts)
   set_tests_properties(restart.file_systems.${class} PROPERTIES LABELS no-sanitizer)
 endforeach()
 add_restart_tests(domains DottedNames)
-add_restart_tests(owners UnwatchedInputs)
-set_tests_properties(restart.domains.DottedNames restart.owners.UnwatchedInputs
-                     PROPERTIES LABELS no-sanitizer)
+set_tests_properties(restart.domains.DottedNames PROPERTIES LABELS no-sanitizer)
 add_restart_tests(disk_writers LostWriters)
 foreach(test room.Removals room.Errors writers.Waits writers.Sharing writers.Terminations)
   string(REPLACE . ";" file_and_class disk_${test})

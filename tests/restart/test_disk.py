@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -12,6 +14,7 @@ from harness import BIN, LANDFALL, LaunchTest, environment_of, is_stopped, main,
 
 SAVER = str(BIN / "saving_rank")
 SAMPLES = Path(__file__).parent / "samples"
+RESTORE_SAMPLE = "resize_as_saved restore"
 
 
 class DiskTest(LaunchTest):
@@ -40,6 +43,14 @@ class DiskTest(LaunchTest):
         text = self.run_saver(layout, steps, **keywords)
         self.assertRegex(text, f"rank 1: mismatch: .*{reason}")
         self.assertNotRegex(text, "restored|rank .: saved")
+        return text
+
+    def follow_advice(self, text):
+        words = shlex.split(re.search("`landfall (checkpoints .*?)`", text)[1])
+        self.succeeds(self.start(LANDFALL, *words))
+
+    def unpack_sample(self, name):
+        shutil.copytree(SAMPLES / "format-1-with-lineage" / name, self.dir)
 
     def listing(self, status=0):
         done = subprocess.run([LANDFALL, "checkpoints", self.dir, "--json"], capture_output=True)
@@ -157,24 +168,13 @@ class Owners(DiskTest):
         before = sorted(self.dir.rglob("*"))
         self.assert_refuses("had 2 ranks, and this one has 3", "--nodes 3")
         self.assert_refuses("job 'sea' has not finished", name="ice")
-        self.assert_refuses("this is a job with no name", steps="save=2", name="")
+        self.assert_refuses("without a name", steps="save=2", name="")
         other = self.folder / "other"
         other.symlink_to(SAVER)
         job = self.launch(f"--nodes 2 --max-restarts 9 --checkpoint-dir {self.dir}", "env",
                           "LANDFALL_JOB=sea", other, "exit_on_error", "restore")
         self.fails(job, "no restart can cure", "ran the program 'saving_rank'")
         self.assertEqual(sorted(self.dir.rglob("*")), before)
-
-    def test_a_job_without_a_name_needs_the_same_line_or_the_users_word(self):
-        self.run_saver("--nodes 2", "restore save=1 unfinished", name="")
-        self.assertIn("restored 1 whole",
-                      self.run_saver("--nodes 2", "restore save=1 unfinished", name=""))
-        self.assert_refuses("had other command lines", name="")
-        job = self.launch(f"--nodes 2 --checkpoint-dir {self.dir}", "env", "-C", "/", SAVER,
-                          "restore", "save=1", "unfinished")
-        self.assertIn(f"which ran in {self.folder.resolve()}", self.succeeds(job))
-        self.succeeds(self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea"))
-        self.assert_restores(1)
 
     def test_a_finished_run_is_resumed_only_on_the_users_word(self):
         self.run_saver("--nodes 2", "save=1")

@@ -127,18 +127,18 @@ class Claims(FailingDiskTest):
         self.assertIn("holds a finished run", self.restart_after_stall("unlistable"))
         self.assertEqual(self.listing(), [(1, "whole")])
 
-    def overtake_in_rename(self, old_steps, faults, options, new_steps, name):
+    def overtake_in_rename(self, old_steps, faults, options, new_steps, new_program=SAVER):
         """The old job is paused, and reports step 9 just before the new one's first rename."""
         self.touch("lockless")
         old = self.saver("--nodes 2", f"{old_steps} say=ready await_file=wake save=9 "
-                         "wait_for_disk say=done await_file=end unfinished", name=name)
+                         "wait_for_disk say=done await_file=end unfinished")
         old.await_text("ready", 2)
         writers = self.processes("landfall-writer")
         self.freeze(writers)
         (self.folder / "new").mkdir()
         self.touch(*(f"new/{fault}" for fault in ("lockless", "slow_rename", *faults)))
         new = self.launch(f"--nodes 2 {options} --checkpoint-dir {self.dir}", "env",
-                          "-C", "new", f"LANDFALL_JOB={name}", SAVER, *new_steps.split())
+                          "-C", "new", new_program, *new_steps.split())
         wait_for((self.folder / "new/renaming").exists, "the rename")
         self.signal_all(writers, signal.SIGCONT)
         self.touch("wake")
@@ -150,7 +150,7 @@ class Claims(FailingDiskTest):
         old, new = self.overtake_in_rename(
             "save=1 wait_for_disk", ["full"], "--max-restarts 1",
             "say=again#1 await_file=go#1 restore#1 save=2#0 await_file=kill "
-            f"{KILL} save=3 wait_for_disk unfinished", "sea")
+            f"{KILL} save=3 wait_for_disk unfinished")
         new.await_text("saved 2", 2)
         self.mend("new/slow_rename")
         wait_for(lambda: list(self.dir.glob("*/*/taken-by-*")), "its mark")
@@ -163,7 +163,8 @@ class Claims(FailingDiskTest):
         self.assert_restores(9)
 
     def test_a_restore_checks_whose_checkpoint_has_come_during_the_claim(self):
-        old, new = self.overtake_in_rename("restore", [], "", "restore", "")
+        (self.folder / "other").symlink_to(SAVER)
+        old, new = self.overtake_in_rename("restore", [], "", "restore", "../other")
         self.mend("new/slow_rename")
         new.finish()
         self.touch("end")

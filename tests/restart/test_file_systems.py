@@ -101,13 +101,13 @@ class Sshfs(SshfsTest):
 
     def test_a_job_is_refused_what_another_has_saved_since_its_machine_last_looked(self):
         self.dir = self.machines[0]
-        first = self.saver("--nodes 2", "restore await_file=go save=1 unfinished", name="")
+        first = self.saver("--nodes 2", "restore await_file=go save=1 unfinished")
         first.await_text("restored nothing", 2)
         self.dir = self.machines[1]
         self.assertEqual(self.listing(), [])
         self.touch("go")
         self.succeeds(first)
-        self.assert_refuses("other command lines", name="")
+        self.assert_refuses("had 2 ranks, and this one has 3", "--nodes 3")
 
     def test_a_job_that_wakes_sees_the_claim_of_the_other_machine(self):
         self.dir = self.machines[0]

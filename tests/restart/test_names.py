@@ -11,6 +11,8 @@ ADVICE = "LANDFALL_JOB=member$i ./model"
 
 
 class ScriptTest(LaunchTest):
+    job_name = ""
+
     def launch_script(self, script, options="--nodes 2 --max-restarts 1", **keywords):
         return self.launch(options, "sh", "-c", script, **keywords)
 

@@ -2,195 +2,42 @@
 
 import fcntl
 import itertools
-import lzma
 import os
-import re
 import shutil
 import signal
-import struct
-import subprocess
 
 from harness import BIN, LANDFALL, main
-from test_disk import SAMPLES, SAVER, DiskTest, FailingDiskTest, RackTest
+from test_disk import RESTORE_SAMPLE, SAMPLES, SAVER, DiskTest, FailingDiskTest, RackTest
 
-READER = BIN / "reading_rank"
 HUMBLY = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.getuid() == 0)
 KILL = "barrier raise=9@1#0 barrier"
 
 
-def drop_input_hash(record):
-    """Makes it a record of a release that had none, which is the last field of its identity."""
-    data = record.read_bytes()
-    body, identity = struct.unpack_from("<2Q", data, 16)
-    data = (data[:16] + struct.pack("<2Q", body - 8, identity - 8) + data[32:24 + identity]
-            + data[32 + identity:-8])
-    packed = lzma.compress(data, check=lzma.CHECK_CRC64)  # The checksum precedes the index.
-    index = len(packed) - 16 - 4 * struct.unpack_from("<I", packed, len(packed) - 8)[0]
-    record.write_bytes(data + packed[index - 8:index])
-
-
-class InputTest(DiskTest):
-    def tearDown(self):
-        self.await_end_of_all()  # No launcher waits for the engines and writers.
-        super().tearDown()
-
-    def start_reader(self, line, **variables):
-        return self.start("sh", "-c", line, env={"LANDFALL_CHECKPOINT_DIR": str(self.dir),
-                                                 "AWAIT_INPUT": "1", **variables})
-
-    def assert_mismatch(self, job, reason):
-        self.assertNotEqual(job.finish(), 0, job.text)
-        self.assertRegex(job.text, f"mismatch: .*{reason}")
-
-    def assert_tells_apart(self, line):
-        self.assertIn("read 1, restored -1", self.succeeds(self.start_reader(line.format(1))))
-        other = self.start_reader(line.format(2))
-        self.assert_mismatch(other, "the same standard input")
-        self.assertNotIn("restored", other.text)
-        self.assertIn("read 1, restored 1", self.succeeds(self.start_reader(line.format(1))))
-
-
-class Inputs(InputTest):
-    def test_a_job_is_known_by_what_waits_in_its_pipe(self):
-        self.assert_tells_apart(f"echo {{}} | {READER} after")
-        self.assert_mismatch(self.start_reader(f"{READER} after"), "the same standard input")
-
-    def test_one_that_sets_its_folder_itself_and_reads_nothing_needs_no_name(self):
-        for restored in (-1, 0):
-            job = self.start("sh", "-c", f"true | {LANDFALL} run -- {READER} never",
-                             env={"OWN_FOLDER": str(self.dir)})
-            self.assertIn(f"restored {restored}", self.succeeds(job))
-
-    def test_also_if_its_launcher_repeats_that(self):
-        self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} after")
-
-    def test_and_by_the_contents_of_its_file(self):
-        self.assert_tells_apart(f"echo {{}} > input; {READER} before < input")
-
-    def test_one_that_has_emptied_its_pipe_before_it_joins_needs_a_name(self):
-        job = self.start_reader(f"{LANDFALL} run --max-restarts 3 sh -c 'echo 1 | {READER} before'")
-        self.assert_mismatch(job, "restore: .*LANDFALL_JOB=sea")
-        self.assertNotIn("restart 1", job.text)
-        self.assertFalse(self.dir.exists())
-        for restored in (-1, 1):
-            job = self.start_reader(f"echo 1 | {READER} before", LANDFALL_JOB="sea")
-            self.assertIn(f"restored {restored}", self.succeeds(job))
-
-    def test_and_is_not_taken_for_one_without_input(self):
-        self.succeeds(self.start_reader(f": | {READER} before"))
-        self.assert_mismatch(self.start_reader(f"echo 1 | {READER} before"), "the same standard")
-
-    def start_on_open_pipe(self, when):
-        job = self.start(READER, when, stdin=subprocess.PIPE,
-                         env={"LANDFALL_CHECKPOINT_DIR": str(self.dir)})
-        self.addCleanup(job.process.stdin.close)
-        return job
-
-    def test_one_that_reads_what_comes_later_needs_a_name(self):
-        job = self.start_on_open_pipe("after")
-        job.await_text("joined")
-        os.write(job.process.stdin.fileno(), b"1\n")
-        self.assert_mismatch(job, "LANDFALL_JOB=sea")
-
-    def test_a_silent_pipe_is_no_input(self):
-        self.succeeds(self.start_on_open_pipe("never"))
-        self.assertIn("restored 0", self.succeeds(self.start_reader(f"{READER} never")))
-
-    def test_also_for_one_that_sets_its_folder_itself_and_has_no_launcher(self):
-        job = self.start(READER, "never", stdin=subprocess.PIPE, env={"OWN_FOLDER": str(self.dir)})
-        with job.process.stdin:
-            self.succeeds(job)
-
-    def store_without_input(self, line):
-        self.succeeds(self.start_reader(line))
-        drop_input_hash(self.newest() / "record")
-
-    def test_a_stored_run_of_unknown_input_resumes_and_is_known_by_it_from_then_on(self):
-        self.store_without_input(f"echo 1 | {READER} after")
-        self.assertRegex(self.succeeds(self.start_reader(f"echo 1 | {READER} after")),
-                         "(?s)an earlier release.*restored 1")
-        self.assert_mismatch(self.start_reader(f"echo 2 | {READER} after"), "the same standard")
-        self.assertNotIn("release", self.succeeds(self.start_reader(f"echo 1 | {READER} after")))
-
-    def test_also_after_a_shift_that_did_record_it(self):
-        line = f"echo 1 | {READER} after"
-        self.succeeds(self.start_reader(line))
-        self.store_without_input(line)
-        self.assertIn("restored 1", self.succeeds(self.start_reader(line)))
-
-    def test_one_that_now_needs_a_name_is_given_the_line_that_resumes_it(self):
-        self.dir = self.dir.with_name("my runs")
-        self.store_without_input(f": | {READER} before")
-        line = f"echo 1 | LANDFALL_JOB=sea {READER} before"
-        job = self.start_reader(line)
-        self.assert_mismatch(job, "has not finished")
-        words = re.search("run `landfall (.*)`", job.text)[1]
-        self.succeeds(self.start("sh", "-c", f"{LANDFALL} {words}"))
-        self.assertIn("restored 0", self.succeeds(self.start_reader(line)))
-
-    def test_one_that_is_told_to_take_a_name_leaves_no_claim(self):
-        self.assert_mismatch(self.start_reader(f"echo 1 | {READER} before"), "LANDFALL_JOB=sea")
-        self.assertEqual(list(self.dir.glob("*/*")), [])
-
-
-class UnwatchedInputs(InputTest):
-    def test_without_inotify_a_pipe_that_stays_empty_is_still_no_input(self):
-        limit = ["unshare", "--map-root-user", "sh", "-c",
-                 'echo 0 > /proc/sys/user/max_inotify_instances && exec "$@"', "sh"]
-        if subprocess.run([*limit, "true"], capture_output=True).returncode != 0:
-            self.skipTest("it needs a user namespace with limits of its own")
-        for line in (b"", b"1\n"):
-            job = self.start(*limit, READER, "after", stdin=subprocess.PIPE,
-                             env={"LANDFALL_CHECKPOINT_DIR": str(self.dir)})
-            with job.process.stdin as pipe:
-                job.await_text("joined")
-                pipe.write(line)
-            self.assert_mismatch(job, "LANDFALL_JOB=sea") if line else self.succeeds(job)
-
-
-class FedInputs(InputTest):
-    """Under --max-restarts the launcher feeds the pipe."""
-
-    def test_its_launcher_knows_what_it_read_before_it_joined(self):
-        self.assert_tells_apart(f"echo {{}} | {LANDFALL} run --max-restarts 1 {READER} before")
-
-    def test_and_all_of_a_long_pipe(self):
-        def start(source, **variables):
-            return self.start_reader(f"({source}) | {LANDFALL} run --nodes 2 --max-restarts 1 "
-                                     f"{READER} sum", **variables)
-
-        self.assertIn("read 450015000, restored -1", self.succeeds(start("seq 30000")))
-        self.assertIn("read 450015000, restored 450015000", self.succeeds(start("seq 30000")))
-        self.succeeds(start("seq 30000", SKIP="1"))  # Its checkpoint still depends on all of it.
-        for other in ("seq 29999; echo 30001", "seq 29999", "seq 30001"):
-            self.assert_mismatch(start(other), "the same standard input")
-
-    def test_a_short_pipe_is_known_again_without_that_launcher(self):
-        self.succeeds(self.start_reader(f"echo 1 | {LANDFALL} run --max-restarts 1 {READER} sum"))
-        self.assert_mismatch(self.start_reader(f"echo 2 | {READER} sum"), "the same standard")
-        self.assertIn("restored 1", self.succeeds(self.start_reader(f"echo 1 | {READER} sum")))
-
-    def test_the_next_reader_of_one_pipe_is_another_job(self):
-        job = self.start_reader(f"seq 30000 | {LANDFALL} run --max-restarts 1 "
-                                f"sh -c '{READER} after && {READER} after'")
-        self.assert_mismatch(job, "the same standard input")
-        self.assertEqual(job.text.count("restored"), 1, job.text)
-
-
 class Members(DiskTest):
-    def test_a_member_in_another_folder_is_refused_within_one_run(self):
-        line = f"{SAVER} exit_on_error restore save=1 unfinished"
-        options = f"--nodes 2 --max-restarts 1 --checkpoint-dir {self.dir}"
-        job = self.launch(options, "sh", "-c", f"mkdir -p a b; env -C a {line} && env -C b {line}")
-        self.fails(job, "which ran in")
-        self.assertNotIn("whole", job.text)
-        self.assertIn("restored 1 whole",
-                      self.succeeds(self.launch(options, "env", "-C", "a", *line.split())))
+    def test_a_job_without_a_name_is_refused_at_once_and_leaves_nothing(self):
+        for call in ("restore", "save=1", "resize_as_saved"):
+            job = self.launch(f"--nodes 2 --max-restarts 3 --checkpoint-dir {self.dir}", SAVER,
+                              "exit_on_error", call, env={"LANDFALL_JOB": ""})
+            self.fails(job, "no restart can cure", "Add `--job NAME`")
+            self.assertEqual(job.text.count(": mismatch: "), 2, job.text)
+            self.assertNotIn("restart 1", job.text)
+        job = self.start(SAVER, "save=1", "name=late", "restore",
+                         env={"LANDFALL_JOB": "", "LANDFALL_CHECKPOINT_DIR": str(self.dir)})
+        self.assertRegex(self.succeeds(job), "mismatch: .*LANDFALL_JOB=NAME.*\n.*restored nothing")
+        self.await_end_of_all()
+        self.assertEqual(os.listdir(self.dir), ["late"])
+
+    def test_the_option_names_a_job_whose_arguments_input_and_folder_may_change(self):
+        options = f"--nodes 2 --job ice --checkpoint-dir {self.dir}"
+        self.succeeds(self.launch(options, SAVER, "save=1", "unfinished"))
+        self.assertEqual(os.listdir(self.dir), ["ice"])
+        job = self.launch(options, "sh", "-c", f"cd /; echo 1 | {SAVER} restore")
+        self.assertEqual(self.succeeds(job).count("restored 1 whole"), 2, job.text)
 
     def test_a_trial_without_a_checkpoint_does_not_hide_an_unfinished_run(self):
-        self.run_saver("--nodes 2", "restore", name="")
+        self.run_saver("--nodes 2", "restore", name="ice")
         self.run_saver("--nodes 2", "save=1 unfinished")
-        self.assert_refuses("job 'sea' has not finished", name="")
+        self.assert_refuses("job 'sea' has not finished", name="ice")
 
     def test_a_jobs_own_folder_is_listed_but_not_taken_for_a_new_one(self):
         self.run_saver("--nodes 2", "save=1 unfinished")
@@ -237,21 +84,14 @@ class Members(DiskTest):
 
 
 class Copies(DiskTest):
-    def mix(self, first, second, name):
-        self.run_saver("--nodes 2", first, name=name)
+    def test_a_backup_over_another_run_of_its_name_is_refused(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
         backup = self.dir.rename(self.dir.with_name("backup"))
-        self.run_saver("--nodes 2", second, name=name)
+        self.run_saver("--nodes 2", "save=5 save=6 unfinished")
         shutil.copytree(backup, self.dir, dirs_exist_ok=True)
-
-    def test_a_backup_over_another_jobs_folder_is_refused(self):
-        self.mix("restore save=1 unfinished", "save=5 save=6 unfinished", "")
-        self.assert_refuses("the files of two runs", steps="restore save=1 unfinished", name="")
+        self.assertNotIn("--resume-as", self.assert_refuses("the files of two runs"))
         self.listing(1)
         self.fails(self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea"), "two runs")
-
-    def test_so_is_one_over_another_run_of_its_name(self):
-        self.mix("save=1 unfinished", "save=5 save=6 unfinished", "sea")
-        self.assert_refuses("the files of two runs")
 
     def test_also_once_that_runs_first_claim_is_gone(self):
         self.run_saver("--nodes 2", "save=1 unfinished")
@@ -362,6 +202,39 @@ class CopiesWithoutClaims(DiskTest):
         self.unpack("stored")
         self.assert_refuses("the files of two runs", "--nodes 3")
 
+    def store_third_shift_of_0_5_0(self):
+        shutil.copytree(SAMPLES / "format-1", self.dir)
+        for each in list(self.dir.glob("sea/*")):
+            each.rename(each.with_name(each.name.replace("-000001", "-000003", 1)))
+
+    def assert_doubted_until_the_users_word(self):
+        self.listing(1)
+        text = self.assert_refuses("may hold the files of two runs.* step 8", "--nodes 3")
+        self.follow_advice(text)
+        self.listing()
+        text = self.run_saver("--nodes 3", RESTORE_SAMPLE + " save=9 unfinished")
+        self.assertEqual(text.count("restored 8 whole"), 3, text)
+        self.assertIn("restored 9 whole", self.run_saver("--nodes 3", RESTORE_SAMPLE))
+
+    def test_one_is_doubted_in_a_folder_of_0_5_0(self):
+        self.shifts(1, options="--nodes 3")
+        self.archive("first")
+        self.store_third_shift_of_0_5_0()
+        self.unpack("first")
+        self.assert_doubted_until_the_users_word()
+
+    def test_one_of_0_5_0_is_doubted_in_a_used_folder_with_claims_or_without(self):
+        self.store_third_shift_of_0_5_0()
+        self.archive("stored")
+        self.shifts(1, options="--nodes 3")
+        self.back_up("bare")
+        self.unpack("stored")
+        self.assert_doubted_until_the_users_word()
+        shutil.rmtree(self.dir)
+        self.unpack("bare")
+        self.unpack("stored")
+        self.assert_doubted_until_the_users_word()
+
     def test_a_mirror_of_a_run_that_has_moved_without_its_claims_resumes(self):
         self.shifts(1)
         shutil.copytree(self.dir, self.folder / "mirror")
@@ -380,20 +253,83 @@ class CopiesWithoutClaims(DiskTest):
         self.assert_restores(9, "--nodes 3", 3)
 
 
+class StoredRuns(DiskTest):
+    """Folders that the last release has written."""
+
+    def assert_goes_on(self):
+        text = self.run_saver("--ranks-per-node 2", RESTORE_SAMPLE + " save=9 unfinished")
+        self.assertEqual(text.count("restored 8 whole"), 2, text)
+        self.assertEqual(self.listing(), [(9, "whole"), (8, "whole")])
+
+    def test_a_named_one_goes_on(self):
+        self.unpack_sample("named")
+        self.assertEqual(self.listing(), [(8, "whole"), (7, "whole")])
+        self.assert_goes_on()
+
+    def test_a_finished_one_goes_on_at_the_users_word(self):
+        self.unpack_sample("finished")
+        self.succeeds(self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea"))
+        self.assert_goes_on()
+
+    def test_one_without_a_name_is_given_the_line_that_resumes_it(self):
+        self.dir = self.dir.with_name("John's")
+        for name in ("", "sea"):
+            self.unpack_sample("unnamed")
+            self.follow_advice(self.assert_refuses("--resume-as", name=name).replace("NAME", "sea"))
+            self.assert_goes_on()
+            shutil.rmtree(self.dir)
+
+    def test_nor_is_it_passed_over_once_it_has_finished(self):
+        self.unpack_sample("unnamed")
+        released, = self.dir.glob("*/*/released")
+        released.rename(released.with_name("finished"))
+        self.follow_advice(self.assert_refuses("a job with no name has checkpoints there"))
+        self.assert_goes_on()
+
+
+class Advice(DiskTest):
+    """What a refusal advises lets the job go on."""
+
+    def test_for_another_number_of_ranks(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        text = self.assert_refuses("To go on from it, start 2 ranks", "--nodes 3")
+        self.assertNotIn("--resume-as", text)
+        self.assert_restores(1)
+        self.follow_advice(self.assert_refuses("give it 2 ranks, and", "--nodes 3", name="ice"))
+        self.assert_restores(1, name="ice")
+
+    def test_for_another_program(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        (self.folder / "other").symlink_to(SAVER)
+        line = (f"--nodes 2 --checkpoint-dir {self.dir}", "./other", "restore")
+        self.follow_advice(self.succeeds(self.launch(*line)))
+        self.assertIn("restored 1 whole", self.succeeds(self.launch(*line)))
+
+    def test_for_a_folder_that_was_renamed_by_hand(self):
+        self.run_saver("--nodes 2", "save=1 unfinished", name="ice")
+        (self.dir / "ice").rename(self.dir / "sea")
+        self.follow_advice(self.assert_refuses("was job 'ice'"))
+        self.assert_restores(1)
+
+
 class Adoptions(DiskTest):
     def adopt(self, **variables):
         return self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea", env=variables)
 
     def test_a_trial_of_the_new_name_gives_way(self):
         self.run_saver("--nodes 2", "restore")
-        self.run_saver("--nodes 2", "save=1 unfinished", name="")
+        self.run_saver("--nodes 2", "save=1 unfinished", name="ice")
         self.succeeds(self.adopt())
         self.run_saver("--nodes 2", "restore save=2 unfinished")
         self.assertEqual(self.listing(), [(2, "whole"), (1, "whole")])
         self.assert_restores(2)
 
+    def test_a_finished_run_of_another_name_is_not_taken(self):
+        self.run_saver("--nodes 2", "save=1", name="ice")
+        self.fails(self.adopt(), "holds no checkpoint of job 'sea'")
+
     def test_a_closed_folder_of_another_job_is_no_obstacle(self):
-        self.run_saver("--nodes 2", "save=1 unfinished", name="")
+        self.run_saver("--nodes 2", "save=1 unfinished", name="ice")
         (self.dir / "other").mkdir(0)
         self.succeeds(self.start(*HUMBLY, LANDFALL, "checkpoints", self.dir, "--resume-as", "sea"))
         (self.dir / "other").rmdir()
@@ -401,22 +337,23 @@ class Adoptions(DiskTest):
 
     def test_the_users_file_does_not_and_the_old_line_goes_on(self):
         line = ("--nodes 2", "restore save=1 unfinished")
-        self.run_saver(*line, name="")
+        self.run_saver(*line, name="ice")
         (self.dir / "sea").mkdir()
         (self.dir / "sea" / "notes").touch()
         self.fails(self.adopt(), "notes is in the way")
-        self.assertIn("restored 1 whole", self.run_saver(*line, name=""))
+        self.assertIn("restored 1 whole", self.run_saver(*line, name="ice"))
 
     def test_a_command_that_is_killed_changes_nothing(self):
-        self.run_saver("--nodes 2", "restore save=1", name="")
+        self.unpack_sample("unnamed")
         for rename in itertools.count(1):
             command = self.adopt(LD_PRELOAD=str(BIN / "libdying_command.so"),
                                  FATAL_RENAME=str(rename))
             if command.finish() != -signal.SIGKILL:
                 break
-            self.assert_refuses("holds a finished run", steps="restore save=1", name="")
+            self.assert_refuses("a job with no name has checkpoints there")
+            self.assertEqual(self.listing(), [(8, "whole")])
         self.assertGreater(rename, 3)
-        self.assert_restores(1)
+        self.assertIn("restored 8 whole", self.run_saver("--nodes 2", RESTORE_SAMPLE))
 
 
 class Restarts(DiskTest):

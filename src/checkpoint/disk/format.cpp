@@ -16,6 +16,8 @@ constexpr std::uint64_t kClaimMagic = 0x4d49414c432d464c;   // "LF-CLAIM"
 constexpr std::uint64_t kRecordMagic = 0x54504b48432d464c;  // "LF-CHKPT"
 /// A damaged length must not ask for all of the memory.
 constexpr std::uint64_t kLargestBody = 256 << 20;
+/// In place of a number that only earlier releases used.
+constexpr std::uint64_t kUnused = 0;
 
 struct Encoder {
   std::vector<std::byte> bytes;
@@ -30,7 +32,7 @@ struct Encoder {
     put(numbers.size() * sizeof(std::uint64_t));
     for (const std::uint64_t number : numbers) put(number);
   }
-  // These two only as a block's last field.
+  // Only as a block's last field.
   void put(const Lineage& lineage) {
     if (lineage.empty()) return;
     put(lineage.size() * 2 * sizeof(std::uint64_t));
@@ -38,9 +40,6 @@ struct Encoder {
       put(number);
       put(id);
     }
-  }
-  void put(const std::optional<std::uint64_t>& number) {
-    if (number) put(*number);
   }
 };
 
@@ -83,13 +82,7 @@ struct Decoder {
     for (std::uint64_t number = 0, id = 0; !block.rest.empty(); lineage.emplace(number, id))
       block.get_all(number, id);
   }
-  void get(std::optional<std::uint64_t>& number) {
-    if (!rest.empty()) get(number.emplace());
-  }
-  void get(Identity& of) {
-    get_block(of.name, of.ranks, of.program, of.commands, of.command, of.folder, of.input,
-              of.input_hash);
-  }
+  void get(Identity& of) { get_block(of.name, of.ranks, of.program, of.commands, of.command); }
   void get_all(auto&... fields) { (get(fields), ...); }
   void get_block(auto&... fields) {
     Decoder block{file};
@@ -99,8 +92,8 @@ struct Decoder {
 };
 
 std::vector<std::byte> encode(const Identity& of) {
-  return block_of(of.name, of.ranks, of.program, of.commands, of.command, of.folder, of.input,
-                  of.input_hash);
+  // Earlier readers need two more texts.
+  return block_of(of.name, of.ranks, of.program, of.commands, of.command, Bytes(), Bytes());
 }
 
 std::vector<std::byte> wrap(std::uint64_t magic, Bytes body) {
@@ -148,17 +141,16 @@ DiskError damage(const Path& file, std::string_view what) {
 std::vector<std::byte> encode(const Claim& claim) {
   return wrap(kClaimMagic,
               block_of(encode(claim.owner), claim.id, claim.run, claim.attempt, claim.host,
-                       claim.boot, claim.superseded, claim.adopted, claim.launcher, claim.paths,
-                       claim.input[0], claim.input[1], claim.lineage));
+                       claim.boot, claim.superseded, claim.adopted, kUnused,
+                       std::uint64_t{claim.takes_write_lock}, kUnused, kUnused, claim.lineage));
 }
 
 std::vector<std::byte> encode(const Record& record) {
   Encoder pieces;
   for (const Piece& piece : record.pieces)
     pieces.put(block_of(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum));
-  return wrap(kRecordMagic,
-              block_of(encode(record.owner), record.id, record.sequence, record.step, pieces.bytes,
-                       record.input[0], record.input[1], record.lineage));
+  return wrap(kRecordMagic, block_of(encode(record.owner), record.id, record.sequence, record.step,
+                                     pieces.bytes, kUnused, kUnused, record.lineage));
 }
 
 Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
@@ -168,8 +160,10 @@ Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
   fields.get_all(claim.owner, claim.id, claim.run, claim.attempt, claim.host, claim.boot,
                  claim.superseded);
   if (!fields.rest.empty()) fields.get(claim.adopted);
-  if (!fields.rest.empty())
-    fields.get_all(claim.launcher, claim.paths, claim.input[0], claim.input[1]);
+  std::uint64_t unused = 0;
+  std::uint64_t takes_write_lock = 0;
+  if (!fields.rest.empty()) fields.get_all(unused, takes_write_lock, unused, unused);
+  claim.takes_write_lock = takes_write_lock != 0;
   fields.get(claim.lineage);
   return claim;
 }
@@ -180,7 +174,7 @@ Record read_record(Storage& storage, const Path& file) {
   Decoder pieces{file};
   Decoder fields{file, body};
   fields.get_all(record.owner, record.id, record.sequence, record.step, pieces);
-  if (!fields.rest.empty()) fields.get_all(record.input[0], record.input[1]);
+  if (std::uint64_t unused = 0; !fields.rest.empty()) fields.get_all(unused, unused);
   fields.get(record.lineage);
   while (!pieces.rest.empty()) {
     Piece& piece = record.pieces.emplace_back();

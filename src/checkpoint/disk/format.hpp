@@ -1,8 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
-#include "bootstrap/launcher_checkpoints.hpp"
 #include "checkpoint/disk/storage.hpp"
 
 // The contents of the files, as docs/checkpoint-format.md defines them. Every later release must
@@ -19,10 +19,6 @@ struct Identity {
   std::string program;         ///< The name of its file, without a folder.
   std::uint64_t commands = 0;  ///< A hash of all ranks' command lines.
   std::string command;
-  std::string folder;
-  std::string input;  ///< Empty unless it is a file.
-  /// Of the standard input's bytes, if the job has no name. Older records lack it.
-  std::optional<std::uint64_t> input_hash{};
 };
 
 /// The host of a claim that `--resume-as` has made.
@@ -45,10 +41,8 @@ struct Claim {
   std::set<std::uint64_t> superseded{};
   /// For an adoption, the ids of the checkpoints that it gives to `owner`. None means all earlier.
   std::set<std::uint64_t> adopted{};
-  std::uint64_t launcher = 0;  ///< The --node-rank of rank 0's launcher.
-  /// A hash of rank 0's own folder and input file. On a spare, `owner` keeps the earlier ones.
-  std::uint64_t paths = 0;
-  InputMark input{};  ///< That of the record which the job goes on from.
+  /// Whether its writer locks the lease for writing, which those of 0.5.0 did not.
+  bool takes_write_lock = true;
   Lineage lineage{};
 
   bool is_adoption() const { return host == kAdoptingHost; }
@@ -72,10 +66,7 @@ struct Record {
   std::uint64_t sequence = 0;
   std::uint64_t step = 0;
   std::vector<Piece> pieces;  ///< In the order of their ranks.
-  /// What rank 0 may have read of a pipe that its launcher feeds, or zeroes. It counts in place of
-  /// `owner.input_hash`.
-  InputMark input{};
-  Lineage lineage{};  ///< Its claim's, which a copy may lack. Empty in a part.
+  Lineage lineage{};          ///< Its claim's, which a copy may lack. Empty in a part.
 };
 
 /// CRC-64/XZ

@@ -4,23 +4,12 @@
 
 #include <map>
 
-#include "checkpoint/job_traits.hpp"
+#include "base/shell.hpp"
 
 namespace landfall::disk {
 namespace {
 
 using Claims = std::map<std::uint64_t, Claim, std::greater<>>;
-
-JobTraits traits_of(const Identity& job, bool input_is_its_path) {
-  const auto marks = [](const std::string& text) {
-    return text.empty() ? JobTraits::Marks() : JobTraits::Marks{text};
-  };
-  return {.program = marks(job.program),
-          .commands = {std::to_string(job.commands)},
-          .folder = {job.folder},
-          .input_file = marks(job.input),
-          .input = {input_is_its_path ? job.input : std::to_string(job.input_hash.value_or(0))}};
-}
 
 Claims read_claims(const Folder& folder) {
   Claims claims;
@@ -40,7 +29,7 @@ Identity owner_of(const Key& key, const Record& record, const Claims& claims) {
   return record.owner;
 }
 
-/// Each claim lists all runs that had the folder before it.
+/// Each claim lists all runs that had the folder before it. One that is gone proves nothing.
 bool is_of_own_past(const Key& key, const Claims& claims) {
   const auto found = claims.find(key.claim);
   if (found == claims.end()) return true;
@@ -59,28 +48,37 @@ bool contradicts(const Key& key, const Lineage& lineage) {
          !lineage.contains({key.claim, key.id});
 }
 
-}  // namespace
+/// Whether anything shows that the checkpoint is of the run that the folder's newest files are of.
+/// `lineage` is the newest that a record has.
+bool is_tied(const Key& key, const Key& newest, const Lineage& lineage, const Claims& claims) {
+  const std::pair own(key.claim, key.id);
+  const auto shares_lineage = [&](std::uint64_t number, std::uint64_t id) {
+    return lineage.contains(own) && lineage.contains({number, id});
+  };
+  if (claims.empty()) return key.id == newest.id || shares_lineage(newest.claim, newest.id);
+  const auto& [number, last] = *claims.begin();
+  return claims.contains(key.claim) || last.lineage.contains(own) ||
+         shares_lineage(number, last.id);
+}
 
+/// Empty if `mine` may have a checkpoint of `theirs`. Otherwise it goes on from "a job which".
 std::string describe_difference(const Identity& theirs, const Identity& mine) {
   if (theirs.ranks != mine.ranks)
     return fmt::format("had {} ranks, and this one has {}", theirs.ranks, mine.ranks);
   if (theirs.name != mine.name) return "was " + name_job(theirs.name);
-  const bool has_only_path = !theirs.input_hash && !theirs.input.empty();
-  JobTraits maker = traits_of(theirs, has_only_path);
-  // A stored run must resume, and this is the rule under which it was stored.
-  if (!theirs.input_hash && !has_only_path) maker.input.clear();
-  const std::optional<Trait> trait =
-      find_difference(maker, traits_of(mine, has_only_path), !mine.name.empty());
-  if (!trait) return "";
-  if (trait == Trait::program) return fmt::format("ran the program '{}'", theirs.program);
-  if (trait == Trait::commands)
-    return fmt::format("had other command lines, with '{}' on rank 0", theirs.command);
-  if (trait == Trait::folder) return "ran in " + theirs.folder;
-  if (trait == Trait::input_file || has_only_path) return "read its input from " + theirs.input;
-  return kOtherInput;
+  if (!theirs.program.empty() && theirs.program != mine.program)
+    return fmt::format("ran the program '{:.60}'", theirs.program);
+  return "";
 }
 
-std::optional<Identity> find_owner(const Folder& folder) {
+std::string resuming_line(const Path& folder, const std::string& name) {
+  return fmt::format("`landfall checkpoints {} --resume-as {}`", quote_for_shell(folder),
+                     name.empty() ? "NAME" : name);
+}
+
+}  // namespace
+
+std::optional<Identity> find_owner(const Folder& folder, bool vouches) {
   const Claims claims = read_claims(folder);
   std::vector<std::pair<Key, Record>> records;
   Lineage lineage;
@@ -92,19 +90,55 @@ std::optional<Identity> find_owner(const Folder& folder) {
   }
   std::optional<Identity> newest;
   for (const auto& [key, record] : records) {
-    Identity owner = owner_of(key, record, claims);
+    const Identity owner = owner_of(key, record, claims);
     if (!newest) newest = owner;
-    if (!newest->input_hash) owner.input_hash.reset();  // An earlier release ran the last shift.
-    if (describe_difference(owner, *newest).empty() && is_of_own_past(key, claims) &&
-        !contradicts(key, lineage))
-      continue;
+    // Only their command lines tell apart the runs that earlier releases stored without a name.
+    const bool is_alike = describe_difference(owner, *newest).empty() &&
+                          (!owner.name.empty() || owner.commands == newest->commands);
+    if (is_alike && is_of_own_past(key, claims) && !contradicts(key, lineage)) continue;
     throw MixedFolder(fmt::format(
         "{} holds the files of two runs, as after a copy into a used folder. Copy into an empty "
         "one, or move away one run's, such as {} of '{:.60}'",
         folder.path().string(), folder.path_of(key).filename().string(), record.owner.command));
   }
+  for (const auto& [key, record] : records) {
+    if (vouches || is_tied(key, records.front().first, lineage, claims)) continue;
+    throw MixedFolder(fmt::format(
+        "{} may hold the files of two runs: nothing ties {} to the others. Move away one run's, "
+        "or go on from step {} after {}",
+        folder.path().string(), folder.path_of(key).filename().string(),
+        records.front().second.step, resuming_line(folder.root(), folder.job_name())));
+  }
   if (!newest && !claims.empty()) newest = claims.begin()->second.owner;
   return newest;
+}
+
+void require_owner(const Folder& folder, const Identity& mine) {
+  const Identity owner = find_owner(folder).value_or(mine);
+  const std::string difference = describe_difference(owner, mine);
+  if (difference.empty()) return;
+  throw Refusal(fmt::format(
+      "{} belongs to another job, which {}. To begin afresh, choose another folder. To go on from "
+      "it, {}",
+      folder.path().string(), difference,
+      owner.ranks != mine.ranks ? fmt::format("start {} ranks", owner.ranks)
+                                : "run " + resuming_line(folder.root(), mine.name)));
+}
+
+void refuse_beside(const Folder& other, const Identity& mine) {
+  const bool is_named = !other.job_name().empty();
+  const auto newest = other.newest();
+  std::string remedy;
+  if (newest) {
+    const std::uint64_t ranks = newest->second.owner.ranks;
+    remedy = fmt::format(". If they are one job, {}run {}",
+                         ranks == mine.ranks ? "" : fmt::format("give it {} ranks, and ", ranks),
+                         resuming_line(is_named ? other.path() : other.root(), mine.name));
+  }
+  throw Refusal(fmt::format(
+      "{} belongs to another job: {} has {}, and this is {}. Give each job its own folder{}",
+      other.root().string(), name_job(other.job_name()),
+      is_named ? "not finished" : "checkpoints there", name_job(mine.name), remedy));
 }
 
 Lineage trace_lineage(const Folder& folder) {

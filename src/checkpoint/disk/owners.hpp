@@ -7,14 +7,15 @@
 
 namespace landfall::disk {
 
-inline constexpr const char* kOtherInput = "is not known to have had the same standard input";
-
-/// Empty if `mine` may have a checkpoint of `theirs`. Otherwise it goes on from "a job which".
-std::string describe_difference(const Identity& theirs, const Identity& mine);
-
 /// The job that a restore would go on from, or by the claims if no record can be read. Throws
-/// MixedFolder.
-std::optional<Identity> find_owner(const Folder& folder);
+/// MixedFolder, but not for a mere doubt if the user `vouches` for the newest checkpoint.
+std::optional<Identity> find_owner(const Folder& folder, bool vouches = false);
+
+/// Throws Refusal if the folder's checkpoints cannot be `mine`.
+void require_owner(const Folder& folder, const Identity& mine);
+
+/// `mine` has no checkpoint, and `other` holds a run that it must not pass over.
+[[noreturn]] void refuse_beside(const Folder& other, const Identity& mine);
 
 /// All claims that the folder's files tell of, for a new one to inherit.
 Lineage trace_lineage(const Folder& folder);

@@ -72,8 +72,6 @@ bool has_draft_of(const std::string& file, const std::vector<std::string>& names
 /// The same on whichever node writes the part, since two may.
 Record describe_part(const Claim& claim, const Snapshot& snapshot, int part) {
   Record record{claim.owner, claim.id, snapshot.sequence, snapshot.step, {}};
-  // A job that has restored need not read again what its state depends on.
-  record.input = std::max(claim.input, snapshot.input);
   for (const auto& [rank, source] : snapshot.parts.at(part))
     record.pieces.push_back({rank, name_part(part), 0, source.bytes, source.checksum});
   std::uint64_t offset = encode(record).size();
@@ -163,7 +161,6 @@ Record Scribe::gather_record(const Key& key) const {
   for (int part = 0; part < nodes_; ++part) {
     const Record record = read_record(storage_, folder_.path_of(key) / name_part(part));
     whole.step = record.step;
-    whole.input = record.input;
     whole.pieces.insert(whole.pieces.end(), record.pieces.begin(), record.pieces.end());
   }
   std::ranges::sort(whole.pieces, {}, &Piece::rank);

@@ -22,7 +22,6 @@ struct Snapshot {
   std::uint64_t step = 0;
   /// By node and rank: its own, and those of the nodes whose second copies it keeps.
   std::map<int, std::map<std::uint64_t, Source>> parts;
-  InputMark input{};  ///< As in Record.
 };
 
 /// Changes a claimed folder, in an order that may be cut off anywhere by a loss of power.

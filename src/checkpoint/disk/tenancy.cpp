@@ -156,7 +156,8 @@ void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patienc
       !folder_.taken_mark(newest).value_or("").starts_with(own_mark()))
     right = Right::none;
   if (is_superseded(newest, right)) throw Superseded(folder_);
-  const Claim last = read(newest).value_or(Claim{.owner = {}, .host = "some machine", .boot = {}});
+  const Claim last = read(newest).value_or(
+      Claim{.owner = {}, .host = "some machine", .boot = {}, .takes_write_lock = false});
   const bool is_same_run = claim_.run != 0 && last.run == claim_.run;
   // The launchers begin an attempt only once the last can confirm nothing more.
   const bool is_restart = is_same_run && last.attempt < claim_.attempt;
@@ -167,7 +168,7 @@ void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patienc
   }
   if (right == Right::adopt) return;
   if (folder_.has_sealed()) {
-    check_owner(right, is_same_run ? &last : nullptr);
+    check_owner(right);
   } else if (right == Right::none && !is_same_run) {
     check_neighbours();
   }
@@ -187,8 +188,7 @@ bool Tenancy::is_in_use(std::uint64_t number, const Claim& last, const Patience&
     const auto look = [&](const Path& file) {
       // Opening it anew makes NFS ask the server.
       storage.open(file)->read(0, std::as_writable_bytes(std::span(&beat, 1)));
-      // A release whose claims have no `paths` took no write lock.
-      return last.paths != 0 ? storage.is_locked_by_writer(file) : storage.is_locked(file);
+      return last.takes_write_lock ? storage.is_locked_by_writer(file) : storage.is_locked(file);
     };
     auto is_locked = unless_damaged([&] { return look(home / kLeaseFile); });
     if (!is_locked && may_restart)
@@ -223,51 +223,15 @@ void Tenancy::check_neighbours() const {
                               above.root().string()));
   }
   for (const Folder& other : Folder::all_in(folder_.storage(), folder_.root())) {
-    // A script goes from one job to the next before its caller marks them.
-    if (other.path() == folder_.path() || other.has_ended() || !other.has_sealed()) continue;
-    std::string remedy;
-    if (other.job_name().empty()) {
-      remedy = fmt::format(". If they are one job, run `landfall checkpoints {} --resume-as {}`",
-                           quote_for_shell(folder_.root()), folder_.job_name());
-    }
-    throw Refusal(fmt::format(
-        "{} belongs to another job: {} has not finished, and this is {}. Give each job its own "
-        "folder{}",
-        folder_.root().string(), name_job(other.job_name()), name_job(folder_.job_name()), remedy));
+    if (other.path() == folder_.path() || !other.has_sealed()) continue;
+    // A script goes from one job to the next before its caller marks them. But a run without a name
+    // is an earlier release's, and this may well be the line that made it.
+    if (!other.has_ended() || other.job_name().empty()) refuse_beside(other, claim_.owner);
   }
 }
 
-void Tenancy::check_owner(Right right, const Claim* earlier) {
-  const auto explain = [&](const std::string& difference) {
-    return fmt::format(
-        "{} belongs to another job, which {:.160}. To begin afresh, choose another folder. To go "
-        "on from it, see `landfall checkpoints --resume-as`",
-        folder_.path().string(), difference);
-  };
-  Identity& mine = claim_.owner;
-  const Identity owner = find_owner(folder_).value_or(mine);
-  const auto newest = mine.name.empty() ? folder_.newest() : std::nullopt;
-  const InputMark input = newest ? newest->second.input : InputMark{};
-  const bool has_mark = input != InputMark{};
-  // The launchers have then found that it is the same job.
-  const bool is_known = right == Right::resume && (earlier != nullptr || view_ > kViewWasRefused);
-  // Paths tell the members of a run apart only on one machine, since a spare may have others.
-  const bool keeps_paths = earlier != nullptr &&
-                           (earlier->launcher != claim_.launcher || earlier->paths == claim_.paths);
-  if (mine.name.empty() && (is_known || keeps_paths)) {
-    mine.folder = owner.folder;
-    mine.input = owner.input;
-  }
-  if (is_known || has_mark) mine.input_hash = owner.input_hash;
-  const std::string difference = describe_difference(owner, mine);
-  if (!difference.empty()) throw Refusal(explain(difference));
-  if (has_mark && !is_known) {
-    // The next member of a script reads on in the same pipe, from where the last has stopped.
-    if (earlier != nullptr && earlier->attempt == claim_.attempt)
-      throw Refusal(explain(kOtherInput));
-    if (claim_.input != input) throw UnprovenInput(explain(kOtherInput), input);
-  }
-  claim_.input = input;
+void Tenancy::check_owner(Right right) const {
+  require_owner(folder_, claim_.owner);
   if (right == Right::none && folder_.is_finished()) {
     if (has_line(folder_, line_)) throw Repeat(describe_repeat(folder_.root(), folder_.job_name()));
     throw Refusal(fmt::format(

@@ -20,13 +20,6 @@ struct Repeat : Refusal {
   using Refusal::Refusal;
 };
 
-/// The checkpoints are the job's only if its standard input is as `input` describes it.
-struct UnprovenInput : Refusal {
-  UnprovenInput(const std::string& reason, const InputMark& mark) : Refusal(reason), input(mark) {}
-
-  InputMark input;
-};
-
 /// One Job's use of a folder. Claims are numbered, and only the newest may add checkpoints.
 ///
 /// The lease only keeps a second job from taking a folder by mistake. If it misleads, as when the
@@ -92,8 +85,7 @@ class Tenancy {
   void examine(std::uint64_t newest, Right right, const Patience& patience);
   bool is_in_use(std::uint64_t number, const Claim& last, const Patience& patience) const;
   void check_neighbours() const;
-  /// `earlier` is the last claim, if this run has made it.
-  void check_owner(Right right, const Claim* earlier);
+  void check_owner(Right right) const;
   /// False if another job was sooner.
   bool publish(std::uint64_t number);
 

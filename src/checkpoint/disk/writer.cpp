@@ -13,7 +13,6 @@
 #include "base/descriptor_limit.hpp"
 #include "base/engine_exit.hpp"
 #include "base/format.hpp"
-#include "base/hash.hpp"
 #include "base/log.hpp"
 #include "base/version.hpp"
 #include "base/waiting.hpp"
@@ -198,9 +197,6 @@ class Writer {
   void serve(const Desk::Request& request) {
     try {
       desk_.answer(request, kAnswer, answer(*request.line, request.fields));
-    } catch (const UnprovenInput& refusal) {
-      desk_.answer(request, kRefused,
-                   fields_of(refusal.what(), refusal.input[0], refusal.input[1]));
     } catch (const Repeat& refusal) {
       desk_.answer(request, kRepeated, {refusal.what()});
     } catch (const Refusal& refusal) {
@@ -236,15 +232,11 @@ class Writer {
   Fields open(const Fields& request) {
     if (!tenancy_.is_entitled()) {
       Claim claim = tenancy_.claim();
-      claim.owner = {folder_.job_name(),    number_at(request, 3), request.at(4),
-                     number_at(request, 5), request.at(6),         request.at(7),
-                     request.at(8),         number_at(request, 11)};
-      claim.run = number_at(request, 9);
-      claim.attempt = number_at(request, 10);
-      claim.launcher = number_at(request, 13);
-      claim.paths = hash_text(pack({claim.owner.folder, claim.owner.input}));
-      claim.input = {number_at(request, 14), number_at(request, 15)};
-      tenancy_ = Tenancy(folder_, claim, number_at(request, 12));
+      claim.owner = {folder_.job_name(), number_at(request, 3), request.at(4),
+                     number_at(request, 5), request.at(6)};
+      claim.run = number_at(request, 7);
+      claim.attempt = number_at(request, 8);
+      tenancy_ = Tenancy(folder_, claim, number_at(request, 9));
     }
     tenancy_.set_line(own_line());
     drain_.open(number_at(request, 2) != 0 ? Tenancy::Right::resume : Tenancy::Right::none,
@@ -285,14 +277,7 @@ class Writer {
                                 record.owner.ranks));
     }
     // A job that was paused may have made its first checkpoint while this one claimed the folder.
-    const Identity& mine = tenancy_.claim().owner;
-    const Identity owner = find_owner(folder_).value_or(mine);
-    if (const std::string difference = describe_difference(owner, mine); !difference.empty()) {
-      throw Refusal(fmt::format("{} belongs to another job, which {:.160}",
-                                folder_.path_of(key).string(), difference));
-    }
-    if (mine.name.empty() && !owner.input_hash && owner.input.empty() && mine.input_hash != 0)
-      log_line("an earlier release made the checkpoint, and did not record its standard input");
+    require_owner(folder_, tenancy_.claim().owner);
     return fields_of(damaged, key.claim, key.sequence, key.id, record.step);
   }
 

@@ -54,7 +54,7 @@ inline constexpr const char* kProcess = "process";
 /// Node, rank, offset, bytes and checksum of each. They lie in the attached file, or else in the
 /// rank's memory file.
 inline constexpr const char* kPieces = "pieces";
-/// Sequence, step, how many of the last pieces belong to it, and an InputMark.
+/// Sequence, step, and how many of the last pieces belong to it.
 inline constexpr const char* kStored = "stored";
 /// Target, confirmed and wait_for_claim, as in Orders. From the node's first rank.
 inline constexpr const char* kOrders = "orders";
@@ -66,9 +66,8 @@ inline constexpr const char* kFinished = "finished";
 
 // Questions. A serial number comes before these fields.
 
-/// Whether it resumes, and the Claim's ranks, program, commands, command, folder, input, run,
-/// attempt and input hash, an earlier view, and the Claim's launcher and InputMark. Gives whether
-/// the folder is claimed, and the view. A refusal may end with the InputMark that would lift it.
+/// Whether it resumes, the Claim's ranks, program, commands, command, run and attempt, and an
+/// earlier view. Gives whether the folder is claimed, and the view.
 inline constexpr const char* kOpen = "open";
 /// None. Gives whether node 0's claim can be seen, and whether that is known. It fails if this
 /// node may not write there.

@@ -229,12 +229,6 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     } else {
       answer_newest(rank, attached);
     }
-  } else if (is_message(request, kInputRequest, 3)) {
-    require_attached();
-    input_.compare(digest_in({number_in(request[2]), number_in(request[3])}),
-                   [socket = std::make_shared<Fd>(std::move(attached))](bool is_same) {
-                     send_packet(socket->get(), pack({is_same ? "1" : "0"}));
-                   });
   } else if (is_message(request, kMovingRequest, 1)) {
     have_stopped_to_move_ = true;
   } else if (is_message(request, kFolderRequest, 4)) {
@@ -280,11 +274,11 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
 void CheckpointService::answer_newest(int rank, const Fd& socket) {
   const StandardInput::State state = rank == 0 ? input_.state() : StandardInput::State{};
   const InputMark input = mark_of(state.digest);
-  send_packet(socket.get(),
-              pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
-                    std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
-                    wants_to_move_ ? "1" : "0", std::to_string(folder_view_),
-                    std::to_string(state.pipe), coordinates_ ? "1" : "0"}));
+  send_packet(
+      socket.get(),
+      pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
+            std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
+            wants_to_move_ ? "1" : "0", std::to_string(folder_view_), coordinates_ ? "1" : "0"}));
   asked_to_move_ |= wants_to_move_;
 }
 

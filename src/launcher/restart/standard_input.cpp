@@ -23,8 +23,6 @@ namespace {
 
 constexpr std::size_t kChunkBytes = PIPE_BUF;
 constexpr std::size_t kFileChunkBytes = std::size_t{1} << 18;
-/// Reading ahead must not outgrow the record, which holds what rank 0 has yet to get.
-constexpr std::size_t kComparableBytes = StandardInput::kRecordedBytes - kChunkBytes;
 
 void extend(InputDigest& digest, std::string_view bytes) {
   digest.bytes += bytes.size();
@@ -67,7 +65,6 @@ StandardInput::StandardInput(Duration patience, Duration shutdown_spread)
 }
 
 int StandardInput::begin_attempt(const InputDigest& earlier) {
-  earlier_ = earlier;
   if (kind_ == Kind::file && start_ >= 0) {
     checked(::lseek(STDIN_FILENO, start_, SEEK_SET), "rewind the standard input");
   } else if (kind_ == Kind::pipe || kind_ == Kind::socket) {
@@ -98,29 +95,6 @@ void StandardInput::end_attempt() {
   feeders_end_ = Fd();
 }
 
-void StandardInput::compare(const InputDigest& stored, const std::function<void(bool)>& answer) {
-  if (state().pipe == 0) return answer(false);
-  // The server may be waiting for rank 0, which is waiting for this answer.
-  ::eventfd_write(stop_.get(), 1);
-  server_.join();
-  eventfd_t count = 0;
-  ::eventfd_read(stop_.get(), &count);
-  server_ = std::thread([this, stored, answer, is_sound = state().is_checked] {
-    answer(is_sound && begins_with(stored));
-    if (is_sound) keep_feeding(earlier_);
-  });
-}
-
-bool StandardInput::begins_with(const InputDigest& stored) {
-  if (std::max(stored.bytes, seen_.bytes) > kComparableBytes) return false;
-  // Only a try for one more byte shows the end.
-  while (!earlier_.has_ended && seen_.bytes < stored.bytes + (stored.has_ended ? 1 : 0)) {
-    if (record_more(clock_now() + patience_).empty()) break;
-  }
-  return seen_.bytes >= stored.bytes && check_stream(stored) &&
-         (!stored.has_ended || seen_.has_ended || earlier_.has_ended);
-}
-
 /// The next program must not find it in the stream again.
 void StandardInput::consume_what_was_read() {
   int unread = 0;
@@ -137,10 +111,6 @@ StandardInput::State StandardInput::state() {
   state_.is_repeatable = kind_ == Kind::file
                              ? state_.digest.bytes == 0 || modification_time() == modified_at_
                              : kind_ != Kind::device && state_.digest.bytes <= kRecordedBytes;
-  struct stat pipe {};
-  if (ranks_end_ && state_.is_checked && state_.digest.bytes <= kComparableBytes)
-    ::fstat(ranks_end_.get(), &pipe);
-  state_.pipe = pipe.st_ino;
   return state_;
 }
 
@@ -176,14 +146,9 @@ void StandardInput::serve(const InputDigest& earlier) {
                                            "than {} MiB; redirect it from a file",
                                            kRecordedBytes >> 20)});
   }
-  if (is_stream ? check_stream(earlier)
-                : (kind_ == Kind::file ? check_file(earlier) : earlier.bytes == 0)) {
-    return keep_feeding(earlier);
-  }
-  publish({.trouble = describe_trouble(earlier, is_stream)});
-}
-
-void StandardInput::keep_feeding(const InputDigest& earlier) {
+  const bool is_same = is_stream ? check_stream(earlier)
+                                 : (kind_ == Kind::file ? check_file(earlier) : earlier.bytes == 0);
+  if (!is_same) return publish({.trouble = describe_trouble(earlier, is_stream)});
   publish({true, seen_});
   if (!feeders_end_) return;
   if (!feed(earlier, feeders_end_)) return publish({.trouble = describe_trouble(earlier, true)});
@@ -253,7 +218,7 @@ std::string StandardInput::record_more(Time deadline) {
 }
 
 bool StandardInput::feed(const InputDigest& earlier, const Fd& pipe) {
-  if (!deliver(std::string_view(record_).substr(std::min(fed_, record_.size())), pipe)) return true;
+  if (!deliver(record_, pipe)) return true;
   for (;;) {
     // Where the input has ended before, it ends again, though this machine's pipe may stay open.
     const std::string chunk = record_more(earlier.has_ended ? clock_now() : kNever);

@@ -4,7 +4,6 @@
 
 #include <array>
 #include <atomic>
-#include <functional>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -27,7 +26,6 @@ class StandardInput {
     InputDigest digest{};        ///< Of what rank 0 may have read so far, once it is checked.
     std::string trouble{};       ///< Why the job cannot go on with this input.
     bool is_repeatable = false;  ///< Another attempt on this machine would get the same.
-    std::uint64_t pipe = 0;      ///< The inode of rank 0's, if compare() could take `digest`.
   };
 
   /// `patience` is for a stream that stalls before it has given what rank 0 had before.
@@ -42,9 +40,6 @@ class StandardInput {
   int begin_attempt(const InputDigest& earlier);
   void end_attempt();
   State state();
-  /// Reads ahead as far as another run's rank 0 had come. Another thread then tells `answer`
-  /// whether the stream is the same.
-  void compare(const InputDigest& stored, const std::function<void(bool)>& answer);
   /// It ends the stream's writer too, and the job goes on elsewhere.
   void note_shutdown() { is_shut_down_ = true; }
 
@@ -52,9 +47,6 @@ class StandardInput {
   enum class Kind { device, file, pipe, socket };
 
   void serve(const InputDigest& earlier);
-  /// From where it was last stopped.
-  void keep_feeding(const InputDigest& earlier);
-  bool begins_with(const InputDigest& stored);
   std::string describe_trouble(const InputDigest& earlier, bool is_stream) const;
   /// These return whether the input is the same, unless the attempt ends first.
   bool check_file(const InputDigest& earlier);
@@ -81,7 +73,6 @@ class StandardInput {
   Duration modified_at_{};     ///< Of a file, as the attempt began.
   std::array<Fd, 2> scratch_;  ///< A pipe, through which to peek at one.
   Fd ranks_end_;
-  InputDigest earlier_;  ///< As begin_attempt() was given it.
   Fd stop_;
   std::thread server_;
   // The server's, while it runs.

@@ -32,8 +32,7 @@ class OneWriter : public testing::Test, disk::Drain::Host {
   disk::Orders read_;
   std::string said_;
   Mount mount_{std::make_shared<Inode>(Inode{true}), {}};
-  disk::Tenancy tenancy_{{mount_, "/disk", "sea"},
-                         {{"sea", 1, "", 0, "", "", ""}, 1, 1, 1, "", ""}};
+  disk::Tenancy tenancy_{{mount_, "/disk", "sea"}, {{"sea", 1, "", 0, ""}, 1, 1, 1, "", ""}};
   disk::Drain drain_{*this, tenancy_, 0, 1};
 };
 

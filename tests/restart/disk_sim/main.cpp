@@ -79,7 +79,7 @@ struct Node final : Drain::Host {
                         [&of](Duration time) { of.scheduler.sleep(time); },
                         [&of](const Path& file) { of.admit(file); }}),
         tenancy({mount, kRoot, "sea"},
-                {{"sea", kRanks, "", 0, "", "", ""}, 10 * job + attempt, job, attempt, "", ""}),
+                {{"sea", kRanks, "", 0, ""}, 10 * job + attempt, job, attempt, "", ""}),
         drain(*this, tenancy, node, nodes) {}
 
   disk::Orders orders() override { return wanted; }

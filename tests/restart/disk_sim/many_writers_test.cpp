@@ -27,7 +27,7 @@ class ManyWriters : public testing::Test {
     Node(ManyWriters& test, int node)
         : mount(test.root_, {[&test](Mount::Call call) { test.serve(call); },
                              [&test](Duration time) { test.scheduler_.sleep(time); }}),
-          tenancy({mount, "/disk", "sea"}, {{"sea", kNodes, "", 0, "", "", ""}, 1, 1, 1, "", ""}),
+          tenancy({mount, "/disk", "sea"}, {{"sea", kNodes, "", 0, ""}, 1, 1, 1, "", ""}),
           drain(*this, tenancy, node, kNodes) {
       auto snapshot = std::make_shared<disk::Snapshot>(disk::Snapshot{1, kStep, {}});
       const auto read = [](std::uint64_t, std::span<std::byte> into) {
