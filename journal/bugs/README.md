@@ -64,7 +64,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
 | [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
 | [new-launchers-begin-afresh](new-launchers-begin-afresh.md) | Launchers that were all started again began afresh in silence |
-| [next-member-confirms-unflushed-results](next-member-confirms-unflushed-results.md) | A job counted as finished while its results were still in a buffer |
 | [notes-pile-up](notes-pile-up.md) | Runs that had ended left notes in `/var/tmp` |
 | [only-launchers-watch-plain-mpi](only-launchers-watch-plain-mpi.md) | Only the launchers watch an MPI program without the preload |
 | [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
@@ -98,8 +97,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
 | [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
 | [unpacked-checkpoints-without-claims-are-not-refused](unpacked-checkpoints-without-claims-are-not-refused.md) | Checkpoints that were unpacked without their claims were not noticed |
-| [unseen-server-death-counts-as-finished](unseen-server-death-counts-as-finished.md) | A run counts as finished if its output server dies unseen |
-| [until-done-reruns-for-a-running-neighbour](until-done-reruns-for-a-running-neighbour.md) | `until_done.sbatch` queued a finished run again for a neighbour |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
 | [waiting-rank-undoes-affinity](waiting-rank-undoes-affinity.md) | A waiting rank can undo a new affinity |
@@ -110,6 +107,9 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [next-member-confirms-unflushed-results](next-member-confirms-unflushed-results.md) | A job counted as finished while its results were still in a buffer |
+| [unseen-server-death-counts-as-finished](unseen-server-death-counts-as-finished.md) | A run counts as finished if its output server dies unseen |
+| [until-done-reruns-for-a-running-neighbour](until-done-reruns-for-a-running-neighbour.md) | `until_done.sbatch` queued a finished run again for a neighbour |
 | [discarded-fortran-file-before-join-ends-job](discarded-fortran-file-before-join-ends-job.md) | A cut Fortran file that was discarded before the join ends the job |
 | [removed-fortran-file-ends-job](removed-fortran-file-ends-job.md) | A cut Fortran file that `rm` has removed ends the job |
 | [unflushable-fortran-ends-sound-program](unflushable-fortran-ends-sound-program.md) | A checkpoint ends a sound Fortran program whose units it cannot flush |

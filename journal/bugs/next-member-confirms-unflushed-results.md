@@ -6,8 +6,6 @@
 
 **Cause.** A rank confirmed its earlier jobs as the next began to use the disk, but flushed only at a checkpoint.
 
-**Fix.** It flushes first, as for a checkpoint. The library cannot reach an `ofstream` or another library's buffer, so the program must flush those itself.
+**Fix.** [Ranks no longer mark a run.](../end-of-a-run.md)
 
-**Cost.** One more flush for each later job of a program.
-
-**Test.** `restart.exits.JobsInTurn`, and `known.next-member-confirms-unflushed-results` for what is left.
+**Test.** `restart.exits.JobsInTurn`.

@@ -6,8 +6,6 @@
 
 **Cause.** The script took every new claim for its own.
 
-**Fix.** It passes over a claim that is still locked after its own step. A neighbour that has begun and stopped meanwhile, or whose lock does not reach this machine, still counts. Give each batch job its own folder, as the default does. To tell them apart, a claim would have to name its batch job. That was not built.
+**Fix.** The script no longer looks at claims. It [marks its own folder](../end-of-a-run.md), which no other run may share.
 
-**Cost.** None.
-
-**Test.** `launch.until_done.Requeues`, and `known.until-done-reruns-for-a-stopped-neighbour` for what is left.
+**Test.** `launch.until_done.Requeues`.

@@ -1,6 +1,6 @@
 """The example that queues itself again, under a private Slurm."""
 
-from harness import BIN, main
+from harness import main
 from test_other_launchers import EXAMPLES, SlurmTest
 
 SUBMIT = "sbatch -o out -N2 --ntasks-per-node=1"
@@ -30,12 +30,18 @@ class Requeues(SlurmTest):
         self.assertIn("state=COMPLETED", text)
         self.assertEqual(text.count("restored 4 whole"), 2, text)
 
-    def test_one_that_had_left_by_then_does_not_run_again(self):
-        text = self.run_task("exec saving_rank block_sigterm save=3 leave say=left "
-                             '$([ "$SLURM_RESTART_COUNT" ] || echo await_sigterm)',
+    def test_one_that_is_told_to_end_as_it_writes_its_results_writes_them_again(self):
+        text = self.run_task('[ "$SLURM_RESTART_COUNT" ] && exec saving_rank restore leave say=done\n'
+                             "exec saving_rank block_sigterm save=3 leave say=left await_sigterm",
                              meanwhile=after(": left", 2, "scancel -b -s USR1 1"))
         self.assertIn("state=COMPLETED", text)
-        self.assertEqual(text.count(": left"), 2, text)
+        self.assertEqual((text.count("restored 3 whole"), text.count(": done")), (2, 2), text)
+
+    def test_a_finished_run_that_is_submitted_again_does_not_run(self):
+        options = f"--export=PATH,LANDFALL_CHECKPOINT_DIR={self.folder}/saved"
+        text = self.run_task("exec saving_rank restore save=3", options, f"""{AWAIT_END}
+            {SUBMIT} {options} {SCRIPT} /bin/false""")
+        self.assertEqual(text.count("state=COMPLETED"), 3, text)  # The first is listed twice.
 
     def test_shifts_go_on_under_export_and_fail_once_the_allocations_are_used_up(self):
         text = self.run_task("exec saving_rank restore save=3 unfinished",
@@ -43,26 +49,6 @@ class Requeues(SlurmTest):
         self.assertEqual(text.count("restored 3 whole"), 2, text)
         self.assertIn("has not finished in 2 allocations", text)
         self.assertIn("state=FAILED", text)
-
-    def test_a_job_that_ends_in_a_subfolder_beside_an_earlier_try_runs_once(self):
-        folder = self.folder / "saved"
-        self.succeeds(self.start(BIN / "saving_rank", "restore", "unfinished",
-                                 env={"LANDFALL_CHECKPOINT_DIR": str(folder)}))
-        text = self.run_task(f"export LANDFALL_CHECKPOINT_DIR={folder}/member\n"
-                             "exec saving_rank restore save=3 leave exit=0",
-                             f"--export=PATH,MOST_ALLOCATIONS=1,LANDFALL_CHECKPOINT_DIR={folder}")
-        self.assertIn("state=COMPLETED", text)
-
-    def test_nor_does_a_running_neighbour_or_a_folders_name_count(self):
-        folder = self.folder / "claim-model"
-        other = self.start(BIN / "saving_rank", "await_file=begun", "restore", "await_file=go",
-                           env={"LANDFALL_CHECKPOINT_DIR": str(folder / "long")})
-        text = self.run_task(f"touch begun; until grep -q restored {other.log}; do sleep 1; done\n"
-                             f"LANDFALL_CHECKPOINT_DIR={folder}/short exec saving_rank save=3",
-                             f"--export=PATH,MOST_ALLOCATIONS=1,LANDFALL_CHECKPOINT_DIR={folder}")
-        (self.folder / "go").touch()
-        self.succeeds(other)
-        self.assertIn("state=COMPLETED", text)
 
     def test_the_last_member_of_an_array_queues_only_itself(self):
         text = self.run_task(

@@ -12,7 +12,7 @@ import signal
 import subprocess
 import tempfile
 
-from harness import BIN, LANDFALL, environment_of, main, wait_for
+from harness import BIN, LANDFALL, STOPPED, environment_of, main, wait_for
 from test_hosts import HostsTest
 
 RANKS, STEPS, SHIFT = 3, 12, 5
@@ -124,15 +124,16 @@ class Campaign(HostsTest):
             if all(fault != "blackout" for fault, _, _ in struck):
                 kept = confirmed
             if all(fault in SURVIVABLE and moment in IN_THE_JOB for fault, moment, _ in struck):
-                self.assertEqual(job.finish(), 0, "no restart" + told)
+                self.assertIn(job.finish(), (0, STOPPED), "no restart" + told)
             listing = subprocess.run([LANDFALL, "checkpoints", disk], capture_output=True)
             if b": finished;" in listing.stdout:
                 results = [file.read_text() for file in self.folder.glob("result.*")]
                 self.assertEqual(results, [f"sum {sum_at(STEPS)} end\n"] * RANKS,
                                  "finished without its results" + told)
                 return
-            if job.finish() == 0:
-                self.assertEqual(confirmed % SHIFT, 0, "status 0 within a shift" + told)
+            self.assertNotEqual(job.finish(), 0, "status 0 without a mark" + told)
+            if job.finish() == STOPPED:
+                self.assertEqual(confirmed % SHIFT, 0, "stopped within a shift" + told)
         self.fail("the run never finishes")
 
     def test_ends_with_the_undisturbed_result_and_output(self):

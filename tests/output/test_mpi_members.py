@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from harness import BIN, LANDFALL, main, wait_for
+from harness import BIN, LANDFALL, main
 from test_exits import ExitTest
 from test_mpi_endings import MODEL, ON_ONE_MACHINE
 
@@ -35,23 +35,29 @@ class Members(ExitTest):
                     self.fails(job)
                     self.assertEqual(job.text.count("forecast"), 2 // launchers, job.text)
 
-    def test_unless_it_is_a_kill_and_the_user_allows_that(self):
-        jobs = self.run_script(f"LANDFALL_RERUN=on {MEMBER} first && {MODEL} plain || exit;"
-                               "[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || kill -9 $$",
-                               2, "--max-restarts 1")
-        self.assertEqual("".join(map(self.succeeds, jobs)).count("forecast"), 4)
-
-    def test_one_with_a_server_is_finished_once_all_ranks_have_been_told_so(self):
+    def test_one_with_a_server_is_finished_once_its_line_has_succeeded(self):
+        script = f"""[ -e asked$LANDFALL_RANK ] && exit
+            {MEMBER} first && {LANDFALL} finished && touch asked$LANDFALL_RANK && echo asked &&
+            exec sleep 600"""
         for launchers, options in (1, ""), (2, ""), (2, "--max-restarts 1"):
             self.begin_afresh()
-            jobs = self.run_script(f"""{MEMBER} first || exit
-                while [ $LANDFALL_RANK = 1 -a -e fault ]; do sleep 0.05; done
-                {LANDFALL} finished && echo asked && exec sleep 600""", launchers, options)
-            jobs[0].await_text("asked")
-            self.assertEqual(self.finished(), 1)
-            (self.folder / "fault").unlink()
-            wait_for(lambda: self.finished() == 0, "the confirmation")
+            for job in self.run_script(script, launchers, options):
+                job.await_text("asked", 2 // launchers)
             self.kill_everything()
+            self.assertEqual(self.finished(), 1)
+            for job in self.run_script(script, launchers, options):
+                self.succeeds(job)
+            self.assertEqual(self.finished(), 0)
+            for rank in 0, 1:
+                (self.folder / f"asked{rank}").unlink()
+
+    def test_the_repeat_of_a_finished_line_ends_its_server_too(self):
+        for launchers, options in (1, ""), (2, ""), (2, "--max-restarts 1"):
+            self.begin_afresh()
+            for count in 2, 0:
+                jobs = self.run_script(f"{MEMBER} first && echo converted", launchers, options)
+                text = "".join(map(self.succeeds, jobs))
+                self.assertEqual((text.count("forecast"), text.count("converted")), (count, count))
 
     def test_one_that_gives_up_behind_a_pipe_has_not_finished(self):
         self.need_statuses_within_scripts()

@@ -83,7 +83,6 @@ int main(int argc, char** argv) {
   if (is("between_error")) return 3;
   if (is("_exit")) _exit(0);
   if (is("exec")) execlp("true", "true", NULL);
-  if (is("between_restored")) fputs("result of the first", fdopen(dup(STDOUT_FILENO), "w"));
   if (has_second) run("second");
   fputs("results\n", fopencookie(NULL, "w", (cookie_io_functions_t){.write = write_results}));
   return 0;

@@ -90,20 +90,7 @@ class Signals(EndTest):
         self.assertNotIn("restart", self.succeeds(job))
         self.assert_folder_says("finished")
 
-    def test_one_after_leaving_brings_a_restart_if_the_job_may_run_again(self):
-        jobs = self.machines("block_sigterm restore save=1#0 leave say=ready await_file=never@1#0",
-                             "--spare-nodes 1 --max-restarts 1 --grace 5s",
-                             ("env", "LANDFALL_JOB=sea", "LANDFALL_RERUN=on"))
-        jobs[1].process.terminate()
-        self.assert_spare_goes_on(jobs, 1)
-
-    def test_also_if_it_reaches_the_rank_before_its_launcher(self):
-        text = self.run_saver("--nodes 2 --max-restarts 1", "restore save=1#0 leave raise=1@1#0",
-                              env={"LANDFALL_RERUN": "on"},
-                              preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL))
-        self.assertEqual(text.count("restored 1 whole"), 2, text)
-
-    def test_a_shift_that_any_rank_ends_of_its_own_accord_succeeds(self):
+    def test_a_shift_that_any_rank_ends_of_its_own_accord_stops(self):
         self.run_saver("--nodes 2 --max-restarts 1", "save=1 unfinished@1")
         self.assert_restores(1)
 
@@ -134,8 +121,9 @@ class Faults(EndTest):
 
     def test_a_finished_run_goes_on_only_on_the_users_word(self):
         self.run_saver("--nodes 2", "save=1")
-        self.assert_refuses("holds a finished run.*LANDFALL_RERUN=on")
-        self.assert_restores(1, env={"LANDFALL_RERUN": "on"})
+        self.assert_refuses("holds a finished run.*--resume-as sea")
+        self.succeeds(self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "sea"))
+        self.assert_restores(1)
 
     def test_a_job_that_was_killed_after_leaving_does_not_hold_up_the_next(self):
         self.fails(self.saver("--nodes 2", "save=1 leave raise=15"))
@@ -143,32 +131,16 @@ class Faults(EndTest):
 
     def test_an_error_after_leaving_brings_no_restart_from_another_launcher(self):
         jobs = self.machines("say=ready leave exit=7@0 await_file=never",
-                             "--max-restarts 1 --grace 0s", ("env", "LANDFALL_RERUN=on"))
+                             "--max-restarts 1 --grace 0s")
         self.await_end_of_all()
         self.fails(jobs[0], status=7)
         self.assertEqual(jobs[0].text.count("ready"), 1)
 
-    def test_a_failure_takes_back_the_marks_of_all_jobs_that_ran_together(self):
+    def test_a_failure_leaves_all_jobs_unfinished_that_ran_together(self):
         for end in ("exit_in_order=3", "raise=9"):
             self.fails(self.saver("--nodes 2", f"restore named_helper=2 save=1 leave {end}"))
             listing = self.succeeds(self.start(LANDFALL, "checkpoints", self.dir))
             self.assertEqual(listing.count(": stopped;"), 2, listing)
-
-    def test_a_program_stays_finished_though_its_script_then_fails(self):
-        self.fails(self.launch(f"--nodes 2 --checkpoint-dir {self.dir}", "sh", "-c",
-                               f"{SAVER} save=1; exit 3"), status=3)
-        self.assert_folder_says("finished")
-
-    def test_a_death_between_two_jobs_brings_a_restart_if_the_first_may_run_again(self):
-        script = (f"LANDFALL_RERUN=on {SAVER} barrier; [ $LANDFALL_RESTARTS = 0 ] && kill -9 $$; "
-                  f"{SAVER} say=second")
-        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c", script)
-        self.assertEqual(self.succeeds(job).count("second"), 2)
-
-    def test_a_program_without_a_name_or_a_script_gets_its_checkpoint_though_it_had_left(self):
-        job = self.launch("--nodes 2 --max-restarts 1", SAVER, "restore", "save=1#0", "leave",
-                          "raise=9#0", env={"LANDFALL_RERUN": "on"})
-        self.assertEqual(self.succeeds(job).count("restored 1 whole"), 2)
 
     def test_a_failed_job_with_its_own_bootstrap_fails_the_run_though_its_ranks_exit_with_0(self):
         for kind in ("1", "files"):

@@ -1,10 +1,10 @@
-"""A run is finished only once every rank has lived to exit with 0."""
+"""A run is finished only once its outermost caller has marked it, with the results synced."""
 
 import os
 import re
 import shutil
 
-from harness import BIN, LANDFALL, main, wait_for
+from harness import BIN, LANDFALL, STOPPED, main
 from test_disk import SAVER, DiskTest
 
 EXITER = BIN / "exiting_rank"
@@ -22,8 +22,11 @@ class ExitTest(DiskTest):
         shutil.rmtree(self.dir, ignore_errors=True)
         self.touch("fault")
 
-    def finished(self, *options):
-        return self.start(LANDFALL, "finished", *options, self.dir).finish()
+    def finished(self):
+        return self.start(LANDFALL, "finished", self.dir).finish()
+
+    def finish(self):
+        return self.start(LANDFALL, "finish", self.dir).finish()
 
     def need_statuses_within_scripts(self):
         if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 15):
@@ -35,36 +38,106 @@ class ExitTest(DiskTest):
 
 
 class Deaths(ExitTest):
-    def check(self, run, hows):
+    def check(self, run, hows, marks=lambda: None):
         for how in hows:
             with self.subTest(how):
                 self.begin_afresh()
                 self.assertNotEqual(run(how).finish(), 0)
                 self.assertEqual(self.finished(), 1)
                 self.assertRegex(self.succeeds(run(how)), "(?s)goes on from 1.*results")
+                marks()
                 self.assertEqual(self.finished(), 0)
 
     def test_leave_a_run_unfinished_without_a_launcher(self):
-        self.check(self.alone, ("main", "handler", "status", "destructor", "flush"))
+        self.check(self.alone, ("main", "handler", "status", "destructor", "flush"),
+                   lambda: self.assertEqual((self.finished(), self.finish()), (1, 0)))
 
     def test_and_with_one(self):
         self.check(self.launched, ("handler", "status"))
 
 
 class FullDisks(ExitTest):
-    def test_without_a_launcher_or_an_inode_each_rank_still_counts(self):
-        for spare, end, answer in ("", "raise=9@1", 1), ("disk/1", "raise=9@2", 1), ("", "", 0):
-            script = f"""cd $(mktemp -dp .) && mkdir disk &&
-                mount -t tmpfs -o nr_inodes=50 tmpfs disk && : > said || exit
-                for rank in 0 1 2; do LANDFALL_RANK=$rank {SAVER} save=1 wait_for_disk \
-                    await_file=go leave {end} >> said & done
-                until [ $(grep -c 'the disk has it' said) = 3 ]; do sleep 0.05; done
+    def on_small_disk(self, script):
+        return self.succeeds(self.start(
+            "unshare", "--map-root-user", "--mount", "sh", "-c", f"""cd $(mktemp -dp .) &&
+            mkdir disk && mount -t tmpfs -o nr_inodes=50,size=32m tmpfs disk || exit
+            export LANDFALL_JOB=sea; {script}"""))
+
+    def test_a_mark_needs_no_inode(self):
+        for run, mark in (("LANDFALL_CHECKPOINT_DIR=disk/saved", f"{LANDFALL} finish disk/saved"),
+                          (f"{LANDFALL} run --checkpoint-dir disk/saved --", ":")):
+            self.assertIn("answer 0", self.on_small_disk(f"""
+                {run} {SAVER} save=1 wait_for_disk await_file=go > said &
+                until grep -qs 'the disk has it' said; do sleep 0.05; done
                 seq -f disk/%g 50 | xargs touch 2> /dev/null
-                rm -f {spare}; touch go; wait; {LANDFALL} finished disk/saved; echo answer $?"""
-            job = self.start("unshare", "--map-root-user", "--mount", "sh", "-c", script,
-                             env={"OWN_BOOTSTRAP": "files", "LANDFALL_SIZE": "3",
-                                  "LANDFALL_CHECKPOINT_DIR": "disk/saved"})
-            self.assertIn(f"answer {answer}", self.succeeds(job))
+                touch go; wait; {mark}; {LANDFALL} finished disk/saved; echo answer $?"""))
+
+    def test_results_that_the_last_flush_loses_fail_the_run_and_the_same_line_writes_them(self):
+        text = self.on_small_disk(f"""
+            line() {{ {LANDFALL} run --nodes 2 --checkpoint-dir saved -- sh -c \
+                'exec {BIN}/late_results >> disk/results'; echo status $?; }}
+            fallocate -l 32m disk/other; line; rm disk/other; line; line; cat disk/results""")
+        self.assertIn("its results may be lost", text)
+        self.assertEqual(re.findall(r"status \d+|sum \d+", text),
+                         ["status 1", "status 0", "status 0", "sum 7", "sum 7"], text)
+
+
+class Repeats(ExitTest):
+    def each_launch(self, name, *command):
+        """Gives the launchers of one run, in each form that it can have."""
+        folder = f"--nodes 2 {name} --checkpoint-dir {self.dir}"
+        for options, launchers in (("", 0), ("--max-restarts 1", 0), ("", 2),
+                                   ("--max-restarts 1 --spare-nodes 1", 3)):
+            self.begin_afresh()
+            yield lambda: [self.launch_node(node, f"{folder} {options}", *command)
+                           for node in range(launchers)] or [
+                               self.launch(f"{folder} {options}", *command)]
+
+    def test_a_finished_line_starts_nothing_if_the_launcher_has_the_name(self):
+        for run in self.each_launch("--job sea", "sh", "-c", f"echo began; {SAVER} restore save=1"):
+            for count in 2, 0:
+                text = "".join(map(self.succeeds, run()))
+                self.assertEqual(text.count("began"), count, text)
+            self.assertIn("has finished job 'sea'", text)
+
+    def test_otherwise_nothing_follows_the_first_restore(self):
+        for run in self.each_launch("", "sh", "-c", f"{EXITER} none; echo converted"):
+            for count in 2, 0:
+                text = "".join(map(self.succeeds, run()))
+                self.assertEqual((text.count("results"), text.count("converted")), (count, count))
+            self.assertEqual(text.count("has finished job 'first'"), 1, text)
+            self.assertEqual(self.finished(), 0)
+
+    def test_another_line_is_refused_until_the_advice_is_followed(self):
+        def run(steps):
+            return self.launch(f"--nodes 2 --job sea --checkpoint-dir {self.dir}", SAVER,
+                               "exit_on_error", *steps.split())
+        self.succeeds(run("save=1"))
+        refused = run("restore save=2")
+        self.fails(refused)
+        advice = re.search("holds a finished run.*`landfall (.*)`", refused.text)[1]
+        self.succeeds(self.start(LANDFALL, *advice.split()))
+        self.assertIn("restored 1 whole", self.succeeds(run("restore save=2")))
+
+    def test_every_launcher_of_a_stopped_run_says_so_also_a_spare_and_a_servers(self):
+        server = (f"[ $LANDFALL_RANK = 1 ] && exit; cd $(mktemp -dp .); "
+                  f"OWN_BOOTSTRAP=files LANDFALL_SIZE=1 {SAVER} save=1 unfinished")
+        for command in (SAVER, "save=1", "unfinished@1"), ("sh", "-c", server):
+            for run in self.each_launch("--job sea", *command):
+                for job in run():
+                    self.assertEqual(job.finish(), STOPPED, job.text)
+                self.assertEqual((self.finish(), self.finished()), (STOPPED, 1))
+
+    def test_a_script_may_run_the_next_shift_itself(self):
+        self.assertEqual(self.launch(f"--nodes 2 --job sea --checkpoint-dir {self.dir}", "sh", "-c",
+                                     f"{SAVER} save=1 unfinished; {SAVER} restore").finish(), 0)
+        self.assertEqual(self.finished(), 0)
+
+    def test_a_line_without_checkpoints_does_not_mark_a_run_that_has_failed(self):
+        options = f"--nodes 2 --job sea --checkpoint-dir {self.dir}"
+        self.fails(self.launch(options, SAVER, "save=1", "leave", "exit=3"), status=3)
+        self.succeeds(self.launch(options, SAVER, "barrier"))
+        self.assertEqual(self.finished(), 1)
 
 
 class ShortCuts(ExitTest):
@@ -93,7 +166,7 @@ class ShortCuts(ExitTest):
     def test_without_one_only_its_caller_can(self):
         self.begin_afresh()
         self.succeeds(self.alone("_exit"))
-        self.assertEqual((self.finished(), self.finished("--after-success")), (1, 0))
+        self.assertEqual((self.finished(), self.finish(), self.finished()), (1, 0, 0))
 
 
 class JobsInTurn(ExitTest):
@@ -102,23 +175,18 @@ class JobsInTurn(ExitTest):
         self.fails(self.launched("between"), status=137)
         text = self.succeeds(self.launched("between"))
         self.assertEqual((text.count("first goes on"), text.count("second goes on")), (0, 2), text)
-        self.assertEqual(self.finished("--after-success"), 0)
+        self.assertEqual((self.finish(), self.finished()), (0, 0))
 
-    def test_the_first_is_finished_only_once_its_results_are_flushed(self):
+    def test_the_first_is_not_finished_by_the_start_of_the_second(self):
         self.begin_afresh()
-        job = self.alone("between_restored")
-        self.assertEqual(job.finish(), -9)
-        self.succeeds(self.start(LANDFALL, "finished", self.dir / "first"))
-        self.assertIn("result of the first", job.text)
+        self.assertEqual(self.alone("between_restored").finish(), -9)
+        self.assertEqual(self.start(LANDFALL, "finished", self.dir / "first").finish(), 1)
 
-    def test_after_an_error_there_it_runs_on_the_users_word(self):
+    def test_nor_by_its_success_after_an_error_between_them(self):
         self.begin_afresh()
         self.fails(self.launched("between_error"), status=3)
-        refused = self.launched("between_error")
-        self.fails(refused)
-        self.assertRegex(refused.text, "'first' has not finished.*LANDFALL_RERUN=on")
-        self.assertIn("second goes on",
-                      self.succeeds(self.launched("between_error", env={"LANDFALL_RERUN": "on"})))
+        self.assertIn("second goes on", self.succeeds(self.launched("between_error")))
+        self.assertEqual(self.start(LANDFALL, "finished", self.dir / "first").finish(), 1)
 
 
 class LastVotes(ExitTest):
@@ -152,9 +220,11 @@ class LastVotes(ExitTest):
 
 
 class HiddenEnds(ExitTest):
-    def piped(self, script, options=""):
-        return self.succeeds(self.launch(f"--nodes 2 {options}", "sh", "-c",
-                                         f"{script} | cat; {LANDFALL} finished; echo answer $?"))
+    def piped(self, script, options="", status=0):
+        job = self.launch(f"--nodes 2 {options}", "sh", "-c",
+                          f"{script} | cat; {LANDFALL} finished; echo answer $?")
+        self.assertEqual(job.finish(), status, job.text)
+        return job.text
 
     def assert_answers(self, text, *answers):
         self.assertEqual(sorted(re.findall(r"answer (\d+)", text)), list(answers), text)
@@ -164,7 +234,7 @@ class HiddenEnds(ExitTest):
             with self.subTest(how):
                 self.begin_afresh()
                 options += f" --checkpoint-dir {self.dir}"
-                self.assert_answers(self.piped(f"{EXITER} {how}", options), "0", "1")
+                self.assert_answers(self.piped(f"{EXITER} {how}", options, 1), "0", "1")
                 self.assertEqual(self.finished(), 1)
                 self.assert_answers(self.piped(f"{EXITER} {how}", options), "0", "0")
                 self.assertEqual(self.finished(), 0)
@@ -175,9 +245,9 @@ class HiddenEnds(ExitTest):
     def test_nor_does_a_later_program_that_succeeds(self):
         self.begin_afresh()
         self.piped(f"{EXITER} main; LANDFALL_JOB=ice {SAVER} save=1",
-                   f"--checkpoint-dir {self.dir}")
+                   f"--checkpoint-dir {self.dir}", status=1)
         self.assertEqual([self.start(LANDFALL, "finished", self.dir / name).finish()
-                          for name in ("first", "ice")], [1, 0])
+                          for name in ("first", "ice")], [1, 1])
 
     def test_a_program_that_fails_before_it_joins_has_not_finished(self):
         self.assert_answers(self.piped("false"), "2", "2")
@@ -202,11 +272,11 @@ class HiddenEnds(ExitTest):
         self.fails(job, "had to end rank 0", status=7)
         self.assertEqual(self.finished(), 1)
 
-    def test_unlike_a_failure_that_cannot_be_the_filters(self):
+    def test_so_does_any_later_failure_of_the_script(self):
         for rest in "; false", f"| cat; {LANDFALL} finished; false":
             shutil.rmtree(self.dir, ignore_errors=True)
             self.fails(self.run_script(f"{EXITER} main {rest}"), status=1)
-            self.assertEqual(self.finished(), 0, rest)
+            self.assertEqual(self.finished(), 1, rest)
 
 
 class Servers(ExitTest):
@@ -240,13 +310,12 @@ class Servers(ExitTest):
             self.assertEqual(job.text.count("restored"), 1, job.text)
             self.assertEqual(self.finished(), 1)
 
-    def test_the_loss_of_all_machines_leaves_only_the_last_job_unfinished(self):
+    def test_the_loss_of_all_machines_leaves_no_job_finished(self):
         jobs = self.serve("exec sleep 600", before=f"LANDFALL_JOB=ice {BIN}/partial_rank spared;")
         jobs[1].await_text("serving")
-        wait_for(lambda: self.start(LANDFALL, "finished", self.dir / "ice").finish() == 0,
-                 "the first job's confirmation")
         self.kill_everything()
-        self.assertEqual(self.finished(), 1)
+        for name in "ice", "sea":
+            self.assertEqual(self.start(LANDFALL, "finished", self.dir / name).finish(), 1)
 
 
 if __name__ == "__main__":
