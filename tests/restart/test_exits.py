@@ -75,11 +75,11 @@ class FullDisks(ExitTest):
     def test_results_that_the_last_flush_loses_fail_the_run_and_the_same_line_writes_them(self):
         text = self.on_small_disk(f"""
             line() {{ {LANDFALL} run --nodes 2 --checkpoint-dir saved -- sh -c \
-                'exec {BIN}/late_results >> disk/results'; echo status $?; }}
+                'exec {BIN}/late_results >> disk/results'; echo gives $?; }}
             fallocate -l 32m disk/other; line; rm disk/other; line; line; cat disk/results""")
         self.assertIn("its results may be lost", text)
-        self.assertEqual(re.findall(r"status \d+|sum \d+", text),
-                         ["status 1", "status 0", "status 0", "sum 7", "sum 7"], text)
+        self.assertEqual(re.findall(r"gives \d+|sum \d+", text),
+                         ["gives 1", "gives 0", "gives 0", "sum 7", "sum 7"], text)
 
 
 class Repeats(ExitTest):
