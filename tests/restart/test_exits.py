@@ -119,6 +119,13 @@ class Repeats(ExitTest):
         self.succeeds(self.start(LANDFALL, *advice.split()))
         self.assertIn("restored 1 whole", self.succeeds(run("restore save=2")))
 
+    def test_under_another_launcher_only_the_same_arguments_go_on_from_an_unmarked_end(self):
+        self.succeeds(self.alone("none"))
+        self.assertRegex(self.succeeds(self.alone("none")), "(?s)no script has marked.*from 1")
+        self.fails(self.alone("other"), "has come to its end with other arguments")
+        self.assertEqual(self.finish(), 0)
+        self.fails(self.alone("none"), "holds a finished run")
+
     def test_every_launcher_of_a_stopped_run_says_so_also_a_spare_and_a_servers(self):
         server = (f"[ $LANDFALL_RANK = 1 ] && exit; cd $(mktemp -dp .); "
                   f"OWN_BOOTSTRAP=files LANDFALL_SIZE=1 {SAVER} save=1 unfinished")

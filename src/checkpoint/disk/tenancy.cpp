@@ -168,7 +168,7 @@ void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patienc
   }
   if (right == Right::adopt) return;
   if (folder_.has_sealed()) {
-    check_owner(right);
+    check_owner(right, last);
   } else if (right == Right::none && !is_same_run) {
     check_neighbours();
   }
@@ -230,15 +230,20 @@ void Tenancy::check_neighbours() const {
   }
 }
 
-void Tenancy::check_owner(Right right) const {
+void Tenancy::check_owner(Right right, const Claim& last) const {
   require_owner(folder_, claim_.owner);
-  if (right == Right::none && folder_.is_finished()) {
-    if (has_line(folder_, line_)) throw Repeat(describe_repeat(folder_.root(), folder_.job_name()));
-    throw Refusal(fmt::format(
-        "{} holds a finished run. For a new run, choose another name or folder. To go on from its "
-        "last checkpoint, first run `landfall checkpoints {} --resume-as {}`",
-        folder_.path().string(), quote_for_shell(folder_.root()), folder_.job_name()));
-  }
+  if (right != Right::none || !folder_.has_ended()) return;
+  const bool is_finished = folder_.is_finished();
+  if (is_finished && has_line(folder_, line_))
+    throw Repeat(describe_repeat(folder_.root(), folder_.job_name()));
+  // Under another launcher, the script may just have left out `landfall finish`.
+  if (!is_finished && (line_ != 0 || last.owner.commands == claim_.owner.commands)) return;
+  throw Refusal(fmt::format(
+      "{} holds {}. For a new run, choose another name or folder. To go on from its last "
+      "checkpoint, first run `landfall checkpoints {} --resume-as {}`",
+      folder_.path().string(),
+      is_finished ? "a finished run" : "a run that has come to its end with other arguments",
+      quote_for_shell(folder_.root()), folder_.job_name()));
 }
 
 bool Tenancy::publish(std::uint64_t number) {

@@ -85,7 +85,7 @@ class Tenancy {
   void examine(std::uint64_t newest, Right right, const Patience& patience);
   bool is_in_use(std::uint64_t number, const Claim& last, const Patience& patience) const;
   void check_neighbours() const;
-  void check_owner(Right right) const;
+  void check_owner(Right right, const Claim& last) const;
   /// False if another job was sooner.
   bool publish(std::uint64_t number);
 

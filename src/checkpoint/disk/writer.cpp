@@ -271,6 +271,13 @@ class Writer {
     if (!newest && damaged == 0 && limit == kAfterAll && follows_a_job)
       log_line("no checkpoint of this job has reached {}", folder_.root().string());
     if (!newest) return fields_of(damaged);
+    if (limit == kAfterAll && own_line() == 0 &&
+        folder_.claim_has(tenancy_.key_of(0).claim - 1, kEndedFile)) {
+      log_line(
+          "{} had come to its end, but goes on, since no script has marked it with `landfall "
+          "finish`. For a new run, choose another name or folder",
+          name_job(folder_.job_name()));
+    }
     const auto& [key, record] = *newest;
     if (record.owner.ranks != tenancy_.claim().owner.ranks) {
       throw Refusal(fmt::format("{} belongs to a job of {} ranks", folder_.path_of(key).string(),
