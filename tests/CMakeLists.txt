@@ -2,6 +2,7 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 set(in_own_tmpdir ${CMAKE_CURRENT_SOURCE_DIR}/mpi/in-own-tmpdir)
 
+add_subdirectory(gpu)
 add_subdirectory(unit)
 add_subdirectory(sim)
 add_subdirectory(planted)

@@ -7,6 +7,8 @@
 #include <functional>
 #include <numeric>
 
+#include "base/device_memory.hpp"
+
 namespace landfall::mpi {
 
 Blocks::Blocks(const void* buffer, int blocks) {
@@ -83,10 +85,29 @@ Area Blocks::area() const {
   return area;
 }
 
-std::vector<std::span<std::byte>> Blocks::places() const {
-  std::vector<std::span<std::byte>> all(sizes_.size());
-  for (std::size_t i = 0; i < sizes_.size(); ++i) all[i] = {data_of(i), sizes_[i]};
-  return all;
+Hull Blocks::hull(std::size_t block) const {
+  if (sizes_[block] == 0) return {};
+  const Datatype& type = type_of(block);
+  const std::uintptr_t data = addresses_[block] + type.first_byte;
+  // An extent may be negative.
+  const std::int64_t to_last =
+      (static_cast<std::int64_t>(sizes_[block]) / type.size - 1) * type.extent;
+  return {data + std::min<std::int64_t>(to_last, 0),
+          data + std::max<std::int64_t>(to_last, 0) + type.reach};
+}
+
+bool Blocks::coincides(std::size_t block, const Blocks& other, std::size_t others_block) const {
+  return sizes_[block] != 0 && sizes_[block] == other.sizes_[others_block] &&
+         data_of(block) == other.data_of(others_block) &&
+         (type_of(block).handle == other.type_of(others_block).handle ||
+          (is_plain(block) && other.is_plain(others_block)));
+}
+
+bool Blocks::is_on_device() const {
+  for (std::size_t i = 0; i < sizes_.size(); ++i) {
+    if (sizes_[i] > 0) return is_device_memory(data_of(i));
+  }
+  return false;
 }
 
 void Blocks::pack(Packer& packer, std::span<std::byte> packed) const {

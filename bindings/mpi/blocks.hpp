@@ -18,6 +18,12 @@ struct Area {
   std::vector<std::uint64_t> offsets;  ///< Empty: the blocks follow each other.
 };
 
+/// From the lowest address of a block's data to the end of its highest, with all gaps.
+struct Hull {
+  std::uintptr_t first = 0;
+  std::uintptr_t end = 0;
+};
+
 /// The send or receive side of an MPI call: typed blocks in the program's memory. The makers throw
 /// a Failure for arguments that MPI would refuse.
 class Blocks {
@@ -67,10 +73,16 @@ class Blocks {
   /// A side with one block has it for whichever member.
   std::size_t block_for(int member) const { return sizes_.size() == 1 ? 0 : member; }
 
-  /// Whether the blocks can travel from and to where they are, which the next two describe.
+  /// Empty for an empty block.
+  Hull hull(std::size_t block) const;
+  /// Whether a block is the same bytes, in the same order, as a block of `other`.
+  bool coincides(std::size_t block, const Blocks& other, std::size_t others_block) const;
+  /// Judged by the first block that has data.
+  bool is_on_device() const;
+
+  /// Whether the blocks can travel from and to where they are, which area() describes.
   bool plain() const { return plain_; }
   Area area() const;
-  std::vector<std::span<std::byte>> places() const;
 
   /// `packed` holds the blocks' data one after the other. Plain blocks need no MPI call.
   void pack(Packer& packer, std::span<std::byte> packed) const;

@@ -36,18 +36,30 @@ std::vector<std::uint64_t> Call::room_for_each(int members) const {
 
 bool Call::overwrites_send(int rank) const {
   if (swaps_in_place) return true;
-  std::vector<std::span<std::byte>> sent = send.places();
-  std::vector<std::span<std::byte>> received = receive.places();
-  // With MPI_IN_PLACE, a rank's block for itself stays as it is.
-  std::span<std::byte>& own = received[receive.block_for(rank)];
-  if (bytes_to(rank) == own.size() && sent[send.block_for(rank)].data() == own.data()) own = {};
-  const auto end_of = [](std::span<std::byte> place) { return place.data() + place.size(); };
-  std::erase_if(received, [](auto place) { return place.empty(); });
-  std::ranges::sort(received, {}, end_of);
-  return std::ranges::any_of(sent, [&](std::span<std::byte> place) {
-    const auto next = std::ranges::upper_bound(received, place.data(), {}, end_of);
-    return !place.empty() && next != received.end() && std::less()(next->data(), end_of(place));
-  });
+  if (keeps_own_block || send.sizes().empty() || receive.sizes().empty()) return false;
+  // As with MPI_IN_PLACE, a rank's block for itself may stay as it is.
+  const bool own_stays = send.coincides(send.block_for(rank), receive, receive.block_for(rank));
+
+  struct Place {
+    Hull hull;
+    bool is_sent;
+  };
+  std::vector<Place> places;
+  for (const Blocks* side : {&send, &receive}) {
+    for (std::size_t i = 0; i < side->sizes().size(); ++i) {
+      if (!own_stays || i != side->block_for(rank))
+        places.push_back({side->hull(i), side == &send});
+    }
+  }
+  std::ranges::sort(places, {}, [](const Place& place) { return place.hull.first; });
+  std::uintptr_t sent_end = 0;
+  std::uintptr_t received_end = 0;
+  for (const auto& [hull, is_sent] : places) {
+    if (hull.first < (is_sent ? received_end : sent_end)) return true;
+    std::uintptr_t& end = is_sent ? sent_end : received_end;
+    end = std::max(end, hull.end);
+  }
+  return false;
 }
 
 bool Member::is_root(int root) const {

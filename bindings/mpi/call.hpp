@@ -16,7 +16,7 @@ struct Call {
   std::uint64_t room_for(int member) const;
   std::vector<std::uint64_t> bytes_to_each(int members) const;
   std::vector<std::uint64_t> room_for_each(int members) const;
-  /// Whether a block lands where one is sent from. Both sides must be plain, and in use.
+  /// Whether a block may land where one is sent from. A block's gaps count as part of it.
   bool overwrites_send(int rank) const;
 
   Operation operation;
@@ -25,6 +25,7 @@ struct Call {
   int root = 0;
   bool keeps_own_block = false;  ///< The root of a scatter gave MPI_IN_PLACE.
   bool swaps_in_place = false;   ///< An all-to-all got MPI_IN_PLACE.
+  bool is_on_device = false;     ///< A buffer is in a GPU's memory.
   std::uint64_t history = 0;     ///< See SizeRule::mark.
   Tag tag = {};
 };

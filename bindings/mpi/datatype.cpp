@@ -124,7 +124,8 @@ Datatype describe(MPI_Datatype handle) {  // NOLINT(misc-no-recursion)
   check(PMPI_Type_size_x(handle, &size));
   check(PMPI_Type_get_extent_x(handle, &lower_bound, &extent));
   check(PMPI_Type_get_true_extent_x(handle, &first_byte, &true_extent));
-  return {handle, size, extent, first_byte, size == true_extent && is_in_order(handle)};
+  return {handle,     size,        extent,
+          first_byte, true_extent, size == true_extent && is_in_order(handle)};
 }
 
 // NOLINTNEXTLINE(misc-no-recursion)

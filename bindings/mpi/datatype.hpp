@@ -19,6 +19,7 @@ struct Datatype {
   std::int64_t size = 1;        ///< The bytes of data in an element.
   std::int64_t extent = 1;      ///< From one element to the next.
   std::int64_t first_byte = 0;  ///< From an element's address to its data.
+  std::int64_t reach = 1;       ///< From there to the end of its data.
   bool dense = true;            ///< An element's data has no gaps, and is in order.
 };
 

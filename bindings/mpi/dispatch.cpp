@@ -1,5 +1,7 @@
 #include "dispatch.hpp"
 
+#include <fmt/core.h>
+
 #include "runtime.hpp"
 
 namespace landfall::mpi {
@@ -11,7 +13,8 @@ std::uint64_t bytes_sent(const Call& call, int members) {
   return bytes;
 }
 
-/// Leaves the outcome in `sample`. Every member comes to the same one, without a message.
+/// Leaves the outcome in `sample`. Every member comes to the same one, and only device memory takes
+/// messages for that.
 void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, bool is_inter,
                   MPI_Request* handle, const std::function<Call(Member)>& read, Sample& sample) {
   const std::shared_ptr<Communicator> shared = is_inter ? nullptr : runtime.teams.of(communicator);
@@ -25,6 +28,7 @@ void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, bo
   const Member member{shared->series.team.rank(), shared->series.team.size()};
   Call call = read(member);
   runtime.size_rule.mark(call, *shared);
+  call.is_on_device = call.send.is_on_device() || call.receive.is_on_device();
   sample.counts = member.rank == 0;
   if (runtime.options.report) sample.sent_bytes = bytes_sent(call, member.size);
 
@@ -34,9 +38,15 @@ void try_to_carry(Runtime& runtime, Function function, MPI_Comm communicator, bo
     sample.outcome = Outcome::too_small;
   } else if (function.form == Form::blocking) {
     const std::shared_ptr<void> watched = runtime.size_rule.watch(call, *shared);
-    Transfer(runtime.job, runtime.scratch, runtime.packer, std::move(call))
-        .run(shared->series, runtime.progress);
-    runtime.record(sample);
+    Transfer transfer(runtime.job, runtime.scratch, runtime.packer, std::move(call));
+    if (transfer.run(shared->series, runtime.progress)) return runtime.record(sample);
+    sample.outcome = Outcome::on_device;
+  } else if (call.is_on_device) {
+    // The members could agree only later, when MPI may have begun other collectives on some.
+    throw Failure(MPI_ERR_BUFFER,
+                  fmt::format("a buffer is in a GPU's device memory, which only a blocking call "
+                              "hands on to MPI: set LANDFALL_MPI_LEAVE={}",
+                              traits_of(call.operation).name));
   } else {
     if (handle == nullptr) throw Failure(MPI_ERR_ARG, "the request is a null pointer");
     *handle = runtime.requests.add(std::make_unique<Request>(

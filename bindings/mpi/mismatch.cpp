@@ -26,6 +26,7 @@ std::optional<Exchange> Negotiation::next_step() {
   if (steps_ > 2) return std::nullopt;
   own_ = {own_statement()};
   own_[0].history = call_.history;
+  own_[0].is_on_device = call_.is_on_device;
   return make_exchange(Pattern::allgather, own_, all_);
 }
 
@@ -59,7 +60,8 @@ Agreement Negotiation::result() const {
   int needed = 0;
   for (const Statement& each : all_) needed = std::max(needed, each.rounds.needed);
   return {incoming_, votes(&RoundsVote::is_able) == members ? needed : 0,
-          votes(&RoundsVote::can_split) == members};
+          votes(&RoundsVote::can_split) == members,
+          std::ranges::any_of(all_, &Statement::is_on_device)};
 }
 
 }  // namespace landfall::mpi

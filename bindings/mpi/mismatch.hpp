@@ -25,6 +25,7 @@ struct Agreement {
   std::vector<std::uint64_t> incoming;  ///< The bytes that each member sends to this rank.
   int rounds;                           ///< 0 for a single step.
   bool splits;
+  bool is_for_mpi;  ///< A member has a buffer on a device.
 };
 
 /// The steps that follow one on whose arguments the members disagreed. Receivers may have room to
@@ -50,6 +51,7 @@ class Negotiation {
     std::uint64_t room = 0;
     RoundsVote rounds = {};
     std::uint64_t history = 0;
+    bool is_on_device = false;
   };
 
   Statement own_statement() const;

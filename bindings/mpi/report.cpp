@@ -16,6 +16,7 @@ constexpr std::array kReasons = {
     "left to MPI: blocks below LANDFALL_MPI_MIN_BLOCK",
     "left to MPI: on an inter-communicator",
     "left to MPI: on a communicator of a session, or with another job's processes",
+    "left to MPI: a buffer is in a GPU's memory",
     "left to MPI: not an all-to-all, gather or scatter",
     "left to MPI: point-to-point",
 };

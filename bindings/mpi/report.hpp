@@ -19,6 +19,7 @@ enum class Outcome : std::uint8_t {
   too_small,      ///< LANDFALL_MPI_MIN_BLOCK
   inter,          ///< On an inter-communicator.
   without_team,   ///< See Teams::of.
+  on_device,      ///< A member has a buffer in a GPU's memory.
   never_carried,  ///< One of the other collectives.
   point_to_point,
 };

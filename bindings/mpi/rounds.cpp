@@ -65,6 +65,12 @@ bool Rounds::can_split(const Call& call) {
   return call.send.can_split(2 * kLeastPieceBytes) && call.receive.can_split(2 * kLeastPieceBytes);
 }
 
+bool Rounds::need_packed_send(const Call& call, int rank, std::span<const std::uint64_t> incoming) {
+  // In place, only pieces of other sizes than those sent can do that.
+  return call.swaps_in_place ? !std::ranges::equal(incoming, call.send.sizes())
+                             : call.overwrites_send(rank);
+}
+
 void Rounds::reserve(Scratch& scratch, Buffers& buffers) const {
   const auto fit = [&](Scratch::Buffer& buffer, std::span<const std::uint64_t> blocks) {
     std::uint64_t most = 0;

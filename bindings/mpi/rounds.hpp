@@ -16,6 +16,8 @@ struct Rounds {
   static int needed_by(const Call& call);
   /// Whether this rank can pack and unpack pieces of its large blocks.
   static bool can_split(const Call& call);
+  /// Whether a round could land on what a later one sends, unless all of that is packed first.
+  static bool need_packed_send(const Call& call, int rank, std::span<const std::uint64_t> incoming);
 
   /// The packed pieces of one round.
   struct Buffers {

@@ -88,49 +88,58 @@ void Transfer::resend(int members, const std::vector<std::uint64_t>& incoming, L
           .receive_layout = {incoming}});
 }
 
-void Transfer::run_again(const Series& series, Progress& progress, int needed_rounds,
+bool Transfer::run_again(const Series& series, Progress& progress, int needed_rounds,
                          Rounds::Buffers& buffers) {
   Retry retry = make_retry(
       series, {.is_able = true, .can_split = Rounds::can_split(call_), .needed = needed_rounds});
   const auto run = [&](const Exchange& exchange) { progress.run(retry.team, exchange); };
   while (const auto step = retry.negotiation.next_step()) run(*step);
-  const auto [incoming, count, splits] = retry.negotiation.result();
+  const auto [incoming, count, splits, is_for_mpi] = retry.negotiation.result();
+  if (is_for_mpi) {
+    // Blocks of the vetoed step may have landed on what MPI is to send.
+    if (call_.swaps_in_place && !packed_send_.bytes().empty())
+      call_.send.unpack(packer_, packed_send_.bytes(), call_.send.sizes());
+    return false;
+  }
   if (count == 0) {
     buffers = {};
-    return resend(retry.team.size(), incoming, run);
+    resend(retry.team.size(), incoming, run);
+    return true;
   }
   packed_receive_ = {};
   received_sizes_.clear();
-  // Pieces of other sizes could land on what is yet to be sent.
-  if (call_.swaps_in_place && incoming != call_.send.sizes()) packed_send();
+  if (Rounds::need_packed_send(call_, retry.team.rank(), incoming)) packed_send();
   const Rounds rounds{retry.team, call_, incoming, count, splits, packed_send_.bytes()};
   rounds.reserve(scratch_, buffers);
   rounds.run(buffers, packer_, progress);
+  return true;
 }
 
-void Transfer::run(const Series& series, Progress& progress) {
-  const int needed_rounds = Rounds::needed_by(call_);
+bool Transfer::run(const Series& series, Progress& progress) {
+  const int needed_rounds = call_.is_on_device ? 0 : Rounds::needed_by(call_);
   Rounds::Buffers buffers;
   if (needed_rounds != 0) {
     // Now, while this rank can still fail alone. The members usually agree on just these sizes.
     const std::vector<std::uint64_t> room = call_.room_for_each(series.team.size());
     Rounds{series.team, call_, room, needed_rounds, Rounds::can_split(call_), {}}.prepare(scratch_,
                                                                                           buffers);
+    if (Rounds::need_packed_send(call_, series.team.rank(), room)) packed_send();
   }
   try {
     try {
-      begin(series, needed_rounds != 0,
+      begin(series, needed_rounds != 0 || call_.is_on_device,
             [&](const Exchange& exchange) { progress.run(series.team, exchange); });
     } catch (const Error& error) {
       if (error.code() != Code::mismatch) throw;
       vetoed_ = true;
     }
-    if (vetoed_) run_again(series, progress, needed_rounds, buffers);
+    if (vetoed_ && !run_again(series, progress, needed_rounds, buffers)) return false;
   } catch (const std::exception& error) {
     if (series.calls() == number_) throw;
     fail_on_all(job_, error);
   }
   finish();
+  return true;
 }
 
 void Transfer::start(const Series& series) {

@@ -31,7 +31,8 @@ class Transfer {
 
   const Call& call() const { return call_; }
 
-  void run(const Series& series, Progress& progress);
+  /// False on all members if they have agreed to leave the call to MPI.
+  bool run(const Series& series, Progress& progress);
 
   void start(const Series& series);
   /// Any thread may ask, since this makes no MPI call. Keeps a failure for finish().
@@ -62,7 +63,7 @@ class Transfer {
   Retry make_retry(const Series& series, RoundsVote vote) const;
   template <class Launch>
   void resend(int members, const std::vector<std::uint64_t>& incoming, Launch launch);
-  void run_again(const Series& series, Progress& progress, int needed_rounds,
+  bool run_again(const Series& series, Progress& progress, int needed_rounds,
                  Rounds::Buffers& buffers);
 
   Job& job_;

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/device_memory.hpp"
 #include "strides.hpp"
 #include "teams.hpp"
 
@@ -82,7 +83,10 @@ int broadcast(const Members& members, const Blocks& data, int root) {
               .tag = data.type});
     // A team's broadcast fills the root's dest too. An active set's leaves it alone.
     if (!std::holds_alternative<shmem_team_t>(members.group)) return;
-    if (is_root && data.count > 0) std::memmove(data.dest, data.source, data.bytes(1));
+    if (is_root && data.count > 0) {
+      require_host_memory(data.dest, "dest");
+      std::memmove(data.dest, data.source, data.bytes(1));
+    }
     meet(team, "end of broadcast");
   });
 }

@@ -10,6 +10,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/device_memory.hpp"
 #include "base/float_mode.hpp"
 #include "base/sliced_reduction.hpp"
 #include "teams.hpp"
@@ -96,6 +97,10 @@ enum class Outcome : std::uint8_t { total, inclusive_prefix, exclusive_prefix };
 std::size_t bytes_of(const Arrays& arrays, std::size_t element_bytes) {
   if (arrays.count > 0 && (arrays.dest == nullptr || arrays.source == nullptr)) {
     refuse("dest or source is NULL");
+  }
+  if (arrays.count > 0) {
+    require_host_memory(arrays.dest, "dest");
+    require_host_memory(arrays.source, "source");
   }
   return checked_product(arrays.count, element_bytes);
 }

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/device_memory.hpp"
 #include "strides.hpp"
 #include "symmetric.hpp"
 #include "teams.hpp"
@@ -52,6 +53,7 @@ void get(const Target& target, const Transfer& data, Mode mode = Mode::blocking)
     if (bytes == 0) return;
     const int rank = target.world_rank();
     if (is_same_constant(data.source, bytes, rank)) {
+      require_host_memory(data.dest, "dest");
       std::memcpy(data.dest, data.source, bytes);
       return;
     }
@@ -140,6 +142,8 @@ void get_blocks(std::byte* dest, const Strides& into, const std::byte* source, c
 void strided(StridedMove move, const Target& target, const Transfer& data, const Spacing& spacing) {
   guarded(target.call, [&] {
     if (spacing.blocks == 0 || data.bytes() == 0) return;
+    require_host_memory(data.dest, "dest");
+    require_host_memory(data.source, "source");
     const Strides into("dst", spacing.dest, data.count, spacing.blocks, data.element_bytes);
     const Strides from("sst", spacing.source, data.count, spacing.blocks, data.element_bytes);
     auto* dest = static_cast<std::byte*>(data.dest);

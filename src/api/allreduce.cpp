@@ -1,4 +1,5 @@
 #include "api/compound_call.hpp"
+#include "base/device_memory.hpp"
 #include "base/long_work.hpp"
 #include "base/reduce.hpp"
 #include "base/sliced_reduction.hpp"
@@ -83,7 +84,8 @@ class Values {
     session.check_not_forked();
     if (size() == 0) return;
     const Bytes area = buffer.first(side_.callers_hull().bytes);
-    session.memory().locate(area, "values");
+    if (!session.memory().locate(area, "values"))
+      require_host_memory(area.data(), "values", "allreduce");
     is_exposed_ = session.memory().is_symmetric(area.data(), area.size()) ||
                   session.memory().may_be_second_address(area);
     // No step has a region over them before the last, and that is too late to refuse the call.

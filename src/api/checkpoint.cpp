@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "api/team_state.hpp"
+#include "base/device_memory.hpp"
 #include "checkpoint/checkpoints.hpp"
 #include "runtime/session.hpp"
 #include "settings/settings.hpp"
@@ -26,6 +27,7 @@ Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& g
     };
     const std::size_t bytes = arrays[index].size();
     if (arrays[index].data() == nullptr && bytes != 0) refuse("is null");
+    if (bytes != 0 && is_device_memory(arrays[index].data())) refuse(kOnDevice);
     if (bytes > room)
       refuse(fmt::format("has the impossible size of {} bytes", static_cast<std::int64_t>(bytes)));
     room -= bytes;

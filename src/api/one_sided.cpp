@@ -2,6 +2,7 @@
 
 #include "api/team_state.hpp"
 #include "base/copy.hpp"
+#include "base/device_memory.hpp"
 #include "base/scope_exit.hpp"
 #include "landfall/job.hpp"
 #include "runtime/session.hpp"
@@ -22,6 +23,7 @@ std::uint64_t locate(const Session& session, const void* remote, const char* rem
   if (bytes == 0) return 0;
   if (local == nullptr)
     throw Error(Code::invalid_argument, fmt::format("`{}` is null", local_name));
+  require_host_memory(local, local_name);
   return session.memory().locate_symmetric(remote, bytes, remote_name);
 }
 
@@ -209,6 +211,7 @@ void Job::wait(TransferId transfer) {
 TransferId Job::start_atomic(Atomic operation, void* word, std::size_t bytes, std::uint64_t operand,
                              std::uint64_t expected, int target, void* old) {
   if (old == nullptr) throw Error(Code::invalid_argument, "`old` is null");
+  require_host_memory(old, "old");
   return post_checked_atomic(*session_, operation, word, bytes, operand, expected, target, old);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/copy.hpp"
+#include "base/device_memory.hpp"
 
 namespace landfall {
 
@@ -34,6 +35,7 @@ BlockBuffer::BlockBuffer(NodeMemory& memory, const Side& side, Bytes buffer, Use
   }
   offset_ = memory.locate(hull(), argument);
   if (offset_) *offset_ -= hull().data() - data_;
+  if (!offset_) require_host_memory(hull().data(), argument, to_string(operation));
 }
 
 Bytes BlockBuffer::hull() const {

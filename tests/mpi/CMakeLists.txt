@@ -36,14 +36,14 @@ set(over_tcp NO_PRELOAD ENVIRONMENT OMPI_MCA_btl=self,tcp OMPI_MCA_btl_tcp_if_in
 function(add_c_tests library)
   add_executable(${mpi}_tests main.cpp compare.cpp buffers_test.cpp callbacks_test.cpp
     communicators_test.cpp errors_test.cpp irregular_test.cpp memory_test.cpp no_memory_test.cpp
-    pace_test.cpp requests_test.cpp timeline_test.cpp)
+    device_test.cpp pace_test.cpp requests_test.cpp timeline_test.cpp)
   target_compile_definitions(${mpi}_tests PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
-  target_link_libraries(${mpi}_tests PRIVATE GTest::gtest ${library} ${CMAKE_DL_LIBS})
+  target_link_libraries(${mpi}_tests PRIVATE GTest::gtest fake_driver ${library} ${CMAKE_DL_LIBS})
   add_dependencies(${mpi}_tests landfall_mpi)
 
   set(all_carried "carried ([1-9][0-9]*) of \\1 MPI calls")
   foreach(suite Buffers Callbacks Communicators Errors Files Irregular ManyRequests Memory
-                OppositeOrders Progress Requests Rounds Threads)
+                OppositeOrders Progress Requests Rounds SharedArray Threads)
     add_mpi_test(${suite} succeeds ${all_carried} FILTER ${suite}.*)
   endforeach()
   # Otherwise any thread's first allocation may take the address space that a test has left.
@@ -53,6 +53,9 @@ function(add_c_tests library)
   add_mpi_test(LibrarysThread succeeds "PASSED.* 1 test" FILTER LibrarysThread.*)
   add_mpi_test(Buffers.hostile_network succeeds ${all_carried} FILTER Buffers.Every*
                ENVIRONMENT LANDFALL_NETWORK=hostile)
+  add_mpi_test(Device succeeds "MPI_Alltoall +4 .* left to MPI: a buffer is in a GPU" FILTER Device.*)
+  add_mpi_test(DeviceAborts fails "^landfall: MPI_Iallgather: .*GPU.*LANDFALL_MPI_LEAVE=MPI_Allgather"
+               FILTER DeviceAborts.*)
   add_mpi_test(Finalize succeeds "MPI_Alltoall 7 of 7" FILTER Finalize.*)
   add_mpi_test(LeftToMpi.OnAnInterCommunicator succeeds
                "MPI_Allgather +2 .* left to MPI: on an inter-communicator"

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <functional>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -145,6 +146,69 @@ TEST_F(Rounds, ServeScattersAndGathers) {
     f(own.values.data() + 16, own.counts[0], own.types[0], values, all.counts.data(),
       all.offsets.data(), all.types[0], 0, MPI_COMM_WORLD);
   });
+}
+
+/// One array as both buffers, which MPI forbids. It must be as if a copy of it were sent.
+class SharedArray : public Rounds {
+ protected:
+  /// The receive buffer begins `shift` ints after the send buffer.
+  template <class Collective, class Call>
+  void compare_shared(Collective collective, Form form, int shift, std::size_t ints, Call call) {
+    std::vector<int> before(ints + std::abs(shift));
+    std::iota(before.begin(), before.end(), rank_ << 26);
+    compare(collective, before, [&](auto function, int* values, bool tested) {
+      const int* send = (tested ? values : before.data()) + std::max(-shift, 0);
+      int* receive = values + std::max(shift, 0);
+      EXPECT_EQ(tested ? call(std::bind_front(collective, form), send, receive)
+                       : call(function, send, receive),
+                MPI_SUCCESS);
+    });
+  }
+
+  void alltoallw(const Side& from, const Side& into, int shift, Form form = Form::blocking) {
+    compare_shared(COLLECTIVE(Alltoallw, alltoallw), form, shift,
+                   std::max(from.values.size(), into.values.size()),
+                   [&](auto f, const int* send, int* receive) {
+                     return f(send, from.counts.data(), from.byte_offsets.data(), from.types.data(),
+                              receive, into.counts.data(), into.byte_offsets.data(),
+                              into.types.data(), MPI_COMM_WORLD);
+                   });
+  }
+};
+
+TEST_F(SharedArray, IsRightInRounds) {
+  alltoallw(regular_, other_regular_, 0);
+  alltoallw(other_regular_, regular_, -100'000);
+  alltoallw(regular_, pick({7, 2, 5, 1, 7, 7}), 100'000);
+  alltoallw(regular_, Side(other_regular_, 20'000), 0);
+}
+
+TEST_F(SharedArray, IsRightInCallsThatDoNotBlock) {
+  alltoallw(regular_, other_regular_, 0, Form::non_blocking);
+  alltoallw(other_regular_, regular_, 12, Form::persistent);
+}
+
+TEST_F(SharedArray, IsRightAtARootAndInAnAllgather) {
+  const Side all(regular_);
+  const Side own(other_regular_);
+  const std::size_t ints = std::max(all.values.size(), own.values.size());
+  compare_shared(COLLECTIVE(Scatterv, scatterv), Form::blocking, 1'000'000, ints,
+                 [&](auto f, const int* send, int* receive) {
+                   return f(send, all.counts.data(), all.offsets.data(), all.types[0], receive,
+                            own.counts[0], own.types[0], 0, MPI_COMM_WORLD);
+                 });
+  compare_shared(COLLECTIVE(Gatherv, gatherv), Form::blocking, 0, ints,
+                 [&](auto f, const int* send, int* receive) {
+                   return f(send + 16, own.counts[0], own.types[0], receive, all.counts.data(),
+                            all.offsets.data(), all.types[0], 0, MPI_COMM_WORLD);
+                 });
+  for (const Form form : kForms) {
+    compare_shared(COLLECTIVE(Allgather, allgather), form, -5, 1 << 20,
+                   [&](auto f, const int* send, int* receive) {
+                     return f(send + 16, 9000 * regular_.count, regular_.type, receive + 16,
+                              9000 * other_regular_.count, other_regular_.type, MPI_COMM_WORLD);
+                   });
+  }
 }
 
 TEST(Buffers, InCallsThatDoNotBlock) {

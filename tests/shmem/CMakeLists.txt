@@ -355,3 +355,10 @@ shmem_build(builds_as_c99 0 "^" -std=c99 -pedantic -Wall -Wextra -Werror)
 shmem_build(builds_as_cxx11 0 "^" -x c++ -std=c++11 -pedantic -Wall -Wextra -Werror)
 shmem_build(left_out_call failure "(undefined|undeclared|error: implicit).*shmem_udcflush" -DLEFT_OUT_CALL)
 shmem_build(left_out_type failure "not compatible with any" -DLEFT_OUT_TYPE)
+
+add_executable(shmem_on_device on_device.cpp)
+target_link_libraries(shmem_on_device PRIVATE landfall_shmem fake_driver)
+foreach(call put iput iget broadcast reduce)
+  shmem_test(device_memory_is_refused_by_${call} 1 "shmem_int.*${call}.* is in a GPU"
+             $<TARGET_FILE:shmem_on_device> ${call})
+endforeach()

@@ -6,8 +6,8 @@ add_executable(system_tests
 target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp scarcity_test.cpp)
 target_sources(system_tests PRIVATE data_path_test.cpp held_up_test.cpp transfers_test.cpp)
 target_sources(system_tests PRIVATE ordinary_memory_test.cpp second_address_test.cpp)
-target_sources(system_tests PRIVATE copy_paths_test.cpp late_reader_test.cpp)
-target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport
+target_sources(system_tests PRIVATE copy_paths_test.cpp device_memory_test.cpp late_reader_test.cpp)
+target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport fake_driver
                                            GTest::gmock nlohmann_json::nlohmann_json)
 
 # Runs the suites that match FILTER on every rank of a job that is started with OPTIONS.
@@ -76,7 +76,7 @@ endfunction()
 add_copy_path(lanes "--nodes 2 --driver lanes")
 add_copy_path(ranks "--nodes 2 --driver ranks")
 add_copy_path(neighbours "--nodes 1 --ranks-per-node 2")
-foreach(suite AlignedWords AnotherUser Insight Leaving Startup Strays Waiting)
+foreach(suite AlignedWords AnotherUser DeviceMemory Insight Leaving Startup Strays Waiting)
   add_system_test(${suite} ${suite}.* "${two_by_two}")
 endforeach()
 # These mostly sleep, so they run side by side.
