@@ -80,6 +80,7 @@ class Job:
         with self.log.open("a") as output:
             subprocess.Popen(line.split(), stdout=output, stderr=output,
                              env={**os.environ, "LANDFALL_TOKEN": "a benchmark",
+                                  "LANDFALL_NO_CHECKPOINT_DIR": "on",
                                   "LANDFALL_RUN_ID": f"benchmark-{os.getpid()}"})
 
     def await_event(self, event: str, after: float) -> float:

@@ -17,6 +17,9 @@
 namespace landfall {
 namespace {
 
+constexpr const char* kNoFolderVariable = "LANDFALL_NO_CHECKPOINT_DIR";
+constexpr const char* kDifferentCommandsVariable = "LANDFALL_DIFFERENT_COMMANDS";
+
 void add_setting_option(CLI::App& app, const SettingSpec& spec) {
   const std::string fallback =
       *spec.fallback == '\0' ? "" : fmt::format(" (default: {})", spec.fallback);
@@ -31,12 +34,36 @@ void add_setting_option(CLI::App& app, const SettingSpec& spec) {
       ->group("Settings");
 }
 
+/// The user's own line, with one more option.
+std::string line_with(const LaunchOptions& options, const std::string& option) {
+  std::vector<std::string> line;
+  std::ranges::transform(options.words, std::back_inserter(line), quote_for_shell);
+  line.insert(line.begin() + 2, option);
+  return fmt::to_string(fmt::join(line, " "));
+}
+
+bool is_on(const char* variable) try {
+  return parse_switch(environment_value(variable).value_or("off"));
+} catch (const Error& error) {
+  throw Error(error.code(), fmt::format("{}: {}", variable, error.what()));
+}
+
+/// Launchers that are all new know no more than a new job's would. Only a folder can tell them.
+void check_first_start(const LaunchOptions& options) {
+  if (is_on(kNoFolderVariable) || options.restarts.max_restarts == 0 ||
+      environment_value("LANDFALL_CHECKPOINT_DIR"))
+    return;
+  throw Error(Code::invalid_argument,
+              fmt::format("--node-rank with --max-restarts needs a folder that all machines share, "
+                          "to tell a first start from one after all machines were lost. If you "
+                          "have none, give --no-checkpoint-dir, and the run then begins afresh. "
+                          "Otherwise: {}",
+                          line_with(options, "--checkpoint-dir DIR")));
+}
+
 RunId choose_run_id(const LaunchOptions& options) {
   if (options.run_id) return *options.run_id;
   if (const auto id = run_id_from_environment()) return *id;
-  std::vector<std::string> line;
-  std::ranges::transform(options.words, std::back_inserter(line), quote_for_shell);
-  line.insert(line.begin() + 2, "--run-id myrun.1");
   throw Error(Code::invalid_argument,
               fmt::format("--node-rank needs --run-id or {}{}. Give all machines the same id, and "
                           "raise its number for each new run: {}",
@@ -44,7 +71,14 @@ RunId choose_run_id(const LaunchOptions& options) {
                           environment_value("SLURM_STEP_ID")
                               ? ", unless srun starts the launcher itself or through `exec`"
                               : "",
-                          fmt::join(line, " ")));
+                          line_with(options, "--run-id myrun.1")));
+}
+
+void add_switch(CLI::App& app, const char* name, const char* variable, const char* help,
+                const char* group) {
+  app.add_flag_callback(
+         name, [variable] { ::setenv(variable, "on", 1); }, fmt::format("{} [{}]", help, variable))
+      ->group(group);
 }
 
 }  // namespace
@@ -80,6 +114,9 @@ void add_launch_options(CLI::App& app, LaunchOptions& options) {
       ->type_name("NAME[.COUNT]")
       ->take_last()
       ->group(group);
+  add_switch(app, "--different-commands", kDifferentCommandsVariable,
+             "Let the launchers of this run have different programs or arguments. Give it to all",
+             "Layout");
   add_setting_options(app);
 }
 
@@ -114,6 +151,10 @@ void add_restart_options(CLI::App& app, RestartPolicy& policy) {
                "Vouch that every launcher of this run that was started again is dead, and not just "
                "cut off or paused. If one is not, the job may run twice")
       ->group("Restarts");
+  add_switch(app, "--no-checkpoint-dir", kNoFolderVariable,
+             "With --node-rank: restart without --checkpoint-dir, and accept that the run begins "
+             "afresh if all machines are lost",
+             "Restarts");
 }
 
 void add_setting_options(CLI::App& app, const std::vector<std::string_view>& names) {
@@ -129,13 +170,16 @@ Launch make_launch(const LaunchOptions& options, std::vector<std::string> comman
   // A script may change its folder before it starts the program.
   if (const std::string folder = settings_from_environment().checkpoint_dir; !folder.empty())
     ::setenv("LANDFALL_CHECKPOINT_DIR", folder.c_str(), 1);
+  const bool may_differ = is_on(kDifferentCommandsVariable);
   if (const auto& given = options.assignment)
-    return {given->layout, given->seat, std::move(command), options.restarts};
+    return {given->layout, given->seat, std::move(command), options.restarts, may_differ};
   std::optional<Seat> seat;
-  if (options.node_rank)
+  if (options.node_rank) {
     seat = Seat{*options.node_rank, options.rendezvous, choose_run_id(options)};
+    check_first_start(options);
+  }
   return {JobLayout(options.nodes, options.ranks_per_node.value_or("1")), seat, std::move(command),
-          options.restarts};
+          options.restarts, may_differ};
 }
 
 }  // namespace landfall

@@ -10,7 +10,9 @@
 #include "base/clock.hpp"
 #include "base/closed_streams.hpp"
 #include "base/descriptor_limit.hpp"
+#include "base/hash.hpp"
 #include "base/mapping.hpp"
+#include "base/shell.hpp"
 #include "bootstrap/launcher_ending.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/rendezvous/guest.hpp"
@@ -73,7 +75,7 @@ std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
                                             const Settings& settings, EventLoop& loop) {
   const Party party{.node = meeting ? launch.seat->node : 0,
                     .nodes = meeting ? launch.layout.nodes() : 1,
-                    .layout = launch.layout.describe(),
+                    .layout = launch.describe(),
                     .timeout = settings.startup_timeout,
                     .silence = settings.silence};
   if (party.node == 0) return std::make_unique<Host>(party, meeting, loop);
@@ -81,6 +83,22 @@ std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
 }
 
 }  // namespace
+
+std::string Launch::describe() const {
+  constexpr std::size_t kLongestShown = 200;
+  std::string text = layout.describe();
+  if (restarts.max_restarts > 0) {
+    text += fmt::format(" --max-restarts {} --spare-nodes {}", restarts.max_restarts,
+                        restarts.spare_nodes);
+  }
+  if (commands_may_differ) return text + " --different-commands";
+  std::string line;
+  for (const std::string& word : command) line += " " + quote_for_shell(word);
+  // An error shows this on one line.
+  const std::string shown = line.substr(0, std::min(line.find('\n'), kLongestShown));
+  return fmt::format("{} --{}{}", text, shown,
+                     shown == line ? "" : fmt::format("... ({:x})", hash_text(line)));
+}
 
 void check_nodes(const Launch& launch) {
   const int nodes = launch.layout.nodes();

@@ -30,7 +30,10 @@ struct Launch {
   std::optional<Seat> seat;  ///< Without it, every node runs here.
   std::vector<std::string> command;
   RestartPolicy restarts = {};
+  bool commands_may_differ = false;
 
+  /// What must be equal on all launchers of a run.
+  std::string describe() const;
   /// The ranks on this machine are first_rank() up to, but not including, end_rank().
   int first_rank() const { return seat ? layout.first_rank(seat->node) : 0; }
   int end_rank() const { return layout.first_rank(seat ? seat->node + 1 : layout.nodes()); }

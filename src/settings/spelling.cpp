@@ -18,7 +18,8 @@ using Text = std::string_view;
 constexpr Text kPrefix = "LANDFALL_";
 /// Users set these too, but setting_specs() lacks them.
 constexpr auto kOtherSettings =
-    std::to_array<Text>({"TOKEN", "RUN_ID", "MPI_LEAVE", "MPI_MIN_BLOCK", "MPI_REPORT"});
+    std::to_array<Text>({"TOKEN", "RUN_ID", "NO_CHECKPOINT_DIR", "DIFFERENT_COMMANDS", "MPI_LEAVE",
+                         "MPI_MIN_BLOCK", "MPI_REPORT"});
 /// The launcher sets the first row, and tools such as environment modules the second.
 constexpr auto kNoSettings = std::to_array<Text>({
     "LAUNCHER",

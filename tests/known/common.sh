@@ -12,6 +12,7 @@ if (($$ != 1)); then
 fi
 export PATH=$prefix/bin:$PATH:/usr/sbin PKG_CONFIG_PATH=$prefix/lib/pkgconfig
 export LANDFALL_TOKEN=only-for-this-test-0123456789 LANDFALL_RUN_ID=test LANDFALL_JOB=sea
+export LANDFALL_NO_CHECKPOINT_DIR=on
 # A busy machine must not end a job.
 export LANDFALL_SILENCE=1h LANDFALL_STARTUP_TIMEOUT=1h
 export OMPI_MCA_pml=ob1 OMPI_MCA_btl=self,vader OMPI_MCA_oob_tcp_if_include=lo OMPI_MCA_mpi_yield_when_idle=1

@@ -34,7 +34,8 @@ class HostsTest(LaunchTest):
         """The names mean nothing to a name server, so none is asked."""
         return self.start(LANDFALL, "run", "--launch-with", "sh carry", *options.split(),
                           "--rendezvous", f"127.0.0.1:{self.port}", "--", *command,
-                          env={"LANDFALL_RUN_ID": "", **(env or {})}, **keywords)
+                          env={"LANDFALL_RUN_ID": "", "LANDFALL_NO_CHECKPOINT_DIR": "",
+                               **(env or {})}, **keywords)
 
     def in_shell(self, script):
         run = f"{LANDFALL} run --launch-with 'sh carry' --hosts 127.0.0.1,localhost"

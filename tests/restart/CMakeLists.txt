@@ -162,7 +162,7 @@ add_restart_tests(machines Crashes Silences Overlaps Losses Names Cuts CutSpares
 add_restart_tests(domains Neighbours Named Lopsided Switches)
 set_tests_properties(restart.domains.Named restart.domains.Lopsided restart.domains.Switches
                      PROPERTIES LABELS no-sanitizer)
-add_restart_tests(run_ids Sources Outsiders Loops LostLaunchers Reboots)
+add_restart_tests(run_ids Sources FirstStarts Commands Outsiders Loops LostLaunchers Reboots)
 add_restart_tests(runs Endings Successors EarlySuccessors LostRuns Beginnings Inputs Shortages
                   Troubles)
 # It uses up all descriptors, and the sanitizer needs a pipe to check a type.

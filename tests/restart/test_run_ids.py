@@ -102,6 +102,80 @@ class Sources(IdTest):
         self.fails(self.node(0, "", "true", SLURM_TASK_PID="1", **self.STEP), "`exec`", status=2)
 
 
+class FirstStarts(IdTest):
+    def without_the_word(self, node, options, word=""):
+        return self.node(node, f"{options} --run-id a", "echo 'a  b' >> ran",
+                         LANDFALL_NO_CHECKPOINT_DIR=word)
+
+    def test_need_a_folder_and_the_error_has_a_line_that_works(self):
+        lines = []
+        for node, word in enumerate(("", "off")):
+            job = self.without_the_word(node, PAIR, word)
+            self.fails(job, "--no-checkpoint-dir", status=2)
+            lines.append(shlex.split(job.text.split("Otherwise: ")[1]))
+        self.assertFalse((self.folder / "ran").exists())
+        environment = {**self.environment(0), "LANDFALL_NO_CHECKPOINT_DIR": ""}
+        for job in [self.start(*line, env=environment) for line in lines]:
+            self.succeeds(job)
+        self.assertEqual((self.folder / "ran").read_text(), "a  b\n" * 2)
+
+    def test_or_the_word_that_there_is_none(self):
+        for job in [self.without_the_word(0, f"{PAIR} --no-checkpoint-dir"),
+                    self.without_the_word(1, PAIR, "on")]:
+            self.succeeds(job)
+        self.fails(self.without_the_word(0, PAIR, "perhaps"), "LANDFALL_NO_CHECKPOINT_DIR",
+                   status=2)
+
+    def test_need_neither_without_restarts_or_on_one_machine(self):
+        for job in [*(self.without_the_word(node, "--nodes 2") for node in (0, 1)),
+                    self.launch(PAIR, "true", env={"LANDFALL_NO_CHECKPOINT_DIR": ""})]:
+            self.succeeds(job)
+
+    def test_use_a_folder_beside_the_word(self):
+        for job in [self.node(node, f"{PAIR} --run-id a --no-checkpoint-dir --checkpoint-dir saved",
+                              f"LANDFALL_JOB=sea {SAVER} restore save=1 wait_for_disk")
+                    for node in (0, 1)]:
+            self.assertNotIn("no setting", self.succeeds(job))
+        self.assertTrue(list(self.folder.glob("saved/sea/checkpoint-*/record")))
+
+
+class Commands(IdTest):
+    def pair(self, options, *scripts):
+        return [self.node(node, f"{options} --run-id a --startup-timeout 4s", script,
+                          LANDFALL_DIFFERENT_COMMANDS="") for node, script in enumerate(scripts)]
+
+    def test_that_differ_are_refused_and_shown(self):
+        for options in BOTH_KINDS:
+            for job in self.pair(options, "touch member1", "touch member2"):
+                self.fails(job, "member1", "member2", "--run-id", "--different-commands")
+        self.assertEqual(list(self.folder.glob("member*")), [])
+
+    def test_also_far_from_their_beginning(self):
+        for padding in ("\n", " " * 1000):
+            for job in self.pair("--nodes 2", f"true {padding} true", f"true {padding} :"):
+                self.fails(job, "disagree on the command")
+
+    def test_may_differ_if_all_launchers_say_so(self):
+        for options in BOTH_KINDS:
+            jobs = self.pair(f"{options} --different-commands", "echo sea", "echo air")
+            self.assertEqual([self.succeeds(job) for job in jobs], ["sea\n", "air\n"])
+
+    def test_of_another_run_take_no_lost_launchers_place(self):
+        script = f"LANDFALL_JOB=sea {SAVER} restore save=1 await_error#0"
+
+        def start(node, script):
+            return self.node(node, f"{PAIR} --run-id a", script, LANDFALL_DIFFERENT_COMMANDS="")
+        first, second = start(0, script), start(1, script)
+        second.await_text("saved")
+        self.kill_launcher(second)
+        other = self.node(1, f"{PAIR} --run-id a --startup-timeout 8s", f"{script} say=other",
+                          LANDFALL_DIFFERENT_COMMANDS="")
+        self.assertNotEqual(other.finish(), 0, other.text)
+        self.assertIn("disagree on the command", other.text)
+        for job in (start(1, script), first):
+            self.assertIn("restored 1 whole", self.succeeds(job))
+
+
 class Outsiders(IdTest):
     def test_wait_and_name_both_ids(self):
         for options in BOTH_KINDS:
@@ -138,7 +212,7 @@ class Outsiders(IdTest):
                         for each in range(node)] + [early]:
                 self.succeeds(job)
 
-    def test_a_launcher_with_the_id_replaces_a_lost_one_whatever_its_line(self):
+    def test_a_launcher_with_the_id_replaces_a_lost_one_if_commands_may_differ(self):
         script = f"{SAVER} restore save=1 await_error#0"
         first, second = (self.node(node, f"{PAIR} --run-id a", script) for node in (0, 1))
         second.await_text("saved")

@@ -36,6 +36,17 @@ std::string describe_doubt(std::string_view loss) {
   return fmt::format("cannot tell whether all ranks succeeded: {}", loss);
 }
 
+std::string describe_disagreement(std::string_view node, std::string_view layout,
+                                  const Party& own) {
+  const auto options = [](std::string_view text) { return text.substr(0, text.find(" -- ")); };
+  const bool is_command = layout != own.layout && options(layout) == options(own.layout);
+  return fmt::format("the launchers disagree on the {}: node {} has {}, but node {} has {}{}",
+                     is_command ? "command" : "layout", node, layout, own.node, own.layout,
+                     is_command ? ". Give each run its own --run-id, or if this is one run, give "
+                                  "all its launchers --different-commands"
+                                : "");
+}
+
 Hub::Hub(Party party, Time now) : party_(std::move(party)), members_{{0, now + party_.timeout}} {
   start_if_complete();
 }
@@ -55,8 +66,7 @@ Hub::Admission Hub::admit(const Fields& join_message, Time now) {
   }
   if (join->layout != party_.layout || join->node >= party_.nodes) {
     const std::string reason =
-        fmt::format("the launchers disagree on the layout: node {} has {}, but node 0 has {}",
-                    join->node, join->layout, party_.layout);
+        describe_disagreement(std::to_string(join->node), join->layout, party_);
     fail(reason);
     return {{}, reason};
   }

@@ -81,7 +81,7 @@ std::string describe_lateness(std::string_view what, Duration timeout);
 struct Party {
   int node = 0;
   int nodes = 1;
-  std::string layout;
+  std::string layout;  ///< From Launch::describe.
   Duration timeout{};
   Duration silence{};
 
@@ -92,6 +92,9 @@ struct Party {
   /// How long a gather waits for that. Its ranks are due their error within 5/3 of the silence.
   Duration longest_gap() const { return silence / 2 * 3; }
 };
+
+/// Why another launcher, which has this layout, is refused.
+std::string describe_disagreement(std::string_view node, std::string_view layout, const Party& own);
 
 /// Why a launcher cannot exit with 0 although its own ranks did. `loss` is "lost node 3: ...".
 std::string describe_doubt(std::string_view loss);

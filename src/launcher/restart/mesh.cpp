@@ -160,12 +160,8 @@ bool Mesh::admit(Caller& caller, Time now) {
   const Fields& join = caller.unread.front();
   const bool is_join = is_message(join, message::kJoin, 3);
   if (is_join && join[2] != party_.layout) {
-    // It may be early for the next run.
-    if (has_vacancy(now)) return true;
-    disagreement_ =
-        fmt::format("the launchers disagree on the layout: node {} has {}, but node {} has {}",
-                    join[1], join[2], party_.node, party_.layout);
-    return refuse(disagreement_);
+    disagreement_ = describe_disagreement(join[1], join[2], party_);
+    return has_vacancy(now) || refuse(disagreement_);  // It may be early for the next run.
   }
   if (is_join && caller.unread.size() < 2) return !connection.ending().empty();
   const Fields& call = caller.unread.back();

@@ -91,13 +91,11 @@ class Restarter {
         input_(settings.startup_timeout, meeting ? kShutdownSpread : 0s),
         checkpoints_(launch.layout, rules_.places, input_) {
     if (!meeting) return;
-    const Party party{
-        .node = agreement_.status().launcher,
-        .nodes = launchers(),
-        .layout = fmt::format("{} --max-restarts {} --spare-nodes {}", launch.layout.describe(),
-                              rules_.max_restarts, rules_.spares),
-        .timeout = settings.startup_timeout,
-        .silence = settings.silence};
+    const Party party{.node = agreement_.status().launcher,
+                      .nodes = launchers(),
+                      .layout = launch.describe(),
+                      .timeout = settings.startup_timeout,
+                      .silence = settings.silence};
     mesh_.emplace(party, agreement_.status().incarnation, *meeting, loop);
     probe_.emplace(agreement_.status().incarnation, settings, *meeting);
     handover_.emplace(*mesh_, agreement_, checkpoints_, settings.silence + kCallingAgain);

@@ -95,6 +95,7 @@ class Job:
             command += [f"--{name}", str(value)]
         environment = os.environ | setup.environment | {"LANDFALL_TOKEN": self.token}
         environment["LANDFALL_RUN_ID"] = f"faults-{setup.seed}"
+        environment["LANDFALL_NO_CHECKPOINT_DIR"] = "on"
         environment["LANDFALL_DRIVER"] = setup.driver
         if setup.driver == "rule":
             del environment["LANDFALL_DRIVER"]
