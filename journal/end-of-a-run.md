@@ -36,6 +36,7 @@ The status 75 must reach spares and output servers too. It rides on the launcher
 ## Wrong guesses
 
 - At first each launcher marked the job of its own `--job`, so that spares would leave the line's note too. A line that uses no checkpoints, with the same variables exported, would then have marked a run that had failed after leaving.
+- The mark went by the name alone. A run that had been superseded, and finished from memory, then marked its successor's claim. `restart.disk.Superseded` showed that, and the mark now needs the Job's id.
 - A Job whose restore was refused also "ends". It must not be marked, or the refused line would get a note.
 
 ## What is left

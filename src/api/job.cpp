@@ -59,7 +59,8 @@ RunEnd agree_on_end(Team::State& world, const Registration& registration, bool h
   const auto end = static_cast<RunEnd>(worst);
   Fields news{std::to_string(worst)};
   if (has_checkpoints || end == RunEnd::stopped)
-    news.insert(news.end(), {registration.checkpoint_dir(), registration.name()});
+    news.insert(news.end(), {registration.checkpoint_dir(), registration.name(),
+                             std::to_string(registration.id())});
   tell_launcher(kJobEndsRequest, std::move(news));
   if (has_checkpoints && !registration.checkpoint_dir().empty()) guard_exit_status();
   return end;

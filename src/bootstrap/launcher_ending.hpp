@@ -14,7 +14,7 @@ namespace landfall {
 inline constexpr const char* kLineVariable = "LANDFALL_LINE";
 
 /// Fields: kind, rank, a RunEnd. All ranks of a Job have called leave, and agree on that end. If it
-/// has checkpoints or has stopped, its folder and its name follow.
+/// has checkpoints or has stopped, its folder, name and id follow.
 inline constexpr const char* kJobEndsRequest = "job ends";
 /// Fields: kind, rank. This line has finished the rank's job before. The rank waits to be killed.
 inline constexpr const char* kRepeatRequest = "repeat";
@@ -26,7 +26,7 @@ inline constexpr const char* kMayRestartRequest = "may restart";
 inline constexpr const char* kExitsWellRequest = "exits well";
 /// Fields: kind, rank. A socket is attached, for 1 if the rank's last program has finished, 0 if
 /// it has not, or ? if the launcher has not heard of it. After 1 comes a packet for
-/// each of its jobs on disk, with the folder and the name.
+/// each of its jobs on disk, with the folder, name and id.
 inline constexpr const char* kHasFinishedRequest = "has finished";
 /// Fields: kind, rank, the error that has ended a Job with a Bootstrap of the program's own.
 inline constexpr const char* kOwnReportRequest = "own report";

@@ -29,7 +29,8 @@ int answer_for_last_program(disk::Storage& storage) {
   disk::sync_results();
   for (const std::string& job : *jobs) {
     const Fields fields = unpack(job);
-    disk::note_line({storage, fields.at(0), fields.at(1)}, own_line());
+    const disk::Folder folder(storage, fields.at(0), fields.at(1));
+    if (has_ended_as(folder, std::stoull(fields.at(2)))) note_line(folder, own_line());
   }
   return 0;
 }

@@ -149,12 +149,14 @@ void GatherService::note_process(int rank, pid_t process) {
 
 bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
                                   const Fd& attached) {
-  if (is_message(request, kJobEndsRequest, 2) || is_message(request, kJobEndsRequest, 4)) {
+  if (is_message(request, kJobEndsRequest, 2) || is_message(request, kJobEndsRequest, 5)) {
     constexpr auto kWorst = static_cast<int>(RunEnd::cut_short);
     const auto end = static_cast<RunEnd>(parse_count(request[2], 0, kWorst));
     outcome_.note_job_end(rank, end);
-    if (request.size() > 3)
-      outcome_.programs().note_end(sender, rank, {request[3], request[4]}, end != RunEnd::finished);
+    if (request.size() > 3) {
+      outcome_.programs().note_end(sender, rank, {request[3], request[4]},
+                                   parse_count(request[5], 0, UINT64_MAX), end != RunEnd::finished);
+    }
   } else if (is_message(request, kRepeatRequest, 1)) {
     outcome_.note_repeat();
   } else if (is_message(request, kLastVoteRequest, 1)) {
@@ -171,8 +173,8 @@ bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
   } else if (is_message(request, kHasFinishedRequest, 1)) {
     const auto answer = outcome_.ask_whether_finished(rank, joined_process(rank));
     send_packet(attached.get(), answer ? fmt::format("{:d}", *answer) : "?");
-    for (const auto& [root, name] : outcome_.programs().ended_jobs(joined_process(rank)))
-      send_packet(attached.get(), pack({root, name}));
+    for (const auto& [job, id] : outcome_.programs().ended_jobs(joined_process(rank)))
+      send_packet(attached.get(), pack({job.first, job.second, std::to_string(id)}));
   } else {
     return false;
   }

@@ -52,8 +52,9 @@ void Programs::note_job(pid_t pid, int rank) {
 
 void Programs::watch_mpi_program(int rank, pid_t pid) { mpi_programs_[rank] = watch(pid); }
 
-void Programs::note_end(pid_t pid, int rank, const JobFolder& job, bool has_stopped) {
-  ends_[{job, rank}] = {pid, has_stopped};
+void Programs::note_end(pid_t pid, int rank, const JobFolder& job, std::uint64_t id,
+                        bool has_stopped) {
+  ends_[{job, rank}] = {pid, id, has_stopped};
 }
 
 void Programs::note_success(pid_t pid) {
@@ -86,12 +87,12 @@ std::optional<int> Programs::find_hidden_failure() const {
   return std::nullopt;
 }
 
-std::set<JobFolder> Programs::ended_jobs(std::optional<pid_t> program) const {
-  std::set<JobFolder> jobs;
+EndedJobs Programs::ended_jobs(std::optional<pid_t> program) const {
+  EndedJobs jobs;
   for (const auto& [key, end] : ends_) {
     const JobFolder& job = key.first;
     if (!job.first.empty() && end.has_succeeded && program.value_or(end.program) == end.program)
-      jobs.insert(job);
+      jobs[job] = end.id;
   }
   return jobs;
 }

@@ -18,7 +18,7 @@ class Programs {
   void note_job(pid_t pid, int rank);
   /// A Job that checkpoints has come to its end, or has stopped before. It replaces an earlier one
   /// of that name, as a script's next shift does.
-  void note_end(pid_t pid, int rank, const JobFolder& job, bool has_stopped);
+  void note_end(pid_t pid, int rank, const JobFolder& job, std::uint64_t id, bool has_stopped);
   /// It has said so at the end of exit(0), or the launcher has reaped it with that status.
   void note_success(pid_t pid);
   /// Takes in how those have ended that the launcher does not reap.
@@ -33,11 +33,12 @@ class Programs {
   /// A rank whose job has ended with a folder, but whose program is not known to have succeeded.
   std::optional<int> find_hidden_failure() const;
   /// The jobs that have ended with a folder, in this program or else in any that has succeeded.
-  std::set<JobFolder> ended_jobs(std::optional<pid_t> program = {}) const;
+  EndedJobs ended_jobs(std::optional<pid_t> program = {}) const;
 
  private:
   struct End {
     pid_t program = 0;
+    std::uint64_t id = 0;
     bool has_stopped = false;
     bool has_succeeded = false;
   };

@@ -1,5 +1,6 @@
 #include "launcher/run_marks.hpp"
 
+#include <set>
 #include <thread>
 
 #include "base/hash.hpp"
@@ -36,11 +37,12 @@ auto ask_disk(Duration patience, Work work) {
   return done.get();
 }
 
-void mark_all(const std::set<JobFolder>& ended, std::set<std::string> roots, std::uint64_t line) {
+void mark_all(const EndedJobs& ended, std::set<std::string> roots, std::uint64_t line) {
   disk::PosixStorage storage;
-  for (const auto& [root, name] : ended) {
-    roots.insert(root);
-    const disk::Folder folder(storage, root, name);
+  for (const auto& [job, id] : ended) {
+    roots.insert(job.first);
+    const disk::Folder folder(storage, job.first, job.second);
+    if (!has_ended_as(folder, id)) continue;
     note_line(folder, line);
     mark_finished(folder);
   }
@@ -80,7 +82,7 @@ std::future<void> begin_to_sync_results() {
   return done;
 }
 
-int conclude_run(const Launch& launch, const Settings& settings, const std::set<JobFolder>& ended,
+int conclude_run(const Launch& launch, const Settings& settings, const EndedJobs& ended,
                  bool has_stopped) try {
   if (has_stopped) {
     log_line("the run has stopped before its end");

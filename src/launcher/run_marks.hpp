@@ -1,7 +1,7 @@
 #pragma once
 
 #include <future>
-#include <set>
+#include <map>
 #include <string>
 #include <utility>
 
@@ -15,6 +15,8 @@ namespace landfall {
 
 /// --checkpoint-dir, which may be empty, and the job's name.
 using JobFolder = std::pair<std::string, std::string>;
+/// With the id of the last Job that has ended there.
+using EndedJobs = std::map<JobFolder, std::uint64_t>;
 
 /// A hash of the command, the number of ranks and the working folder.
 std::uint64_t hash_line(const Launch& launch);
@@ -27,7 +29,7 @@ std::future<void> begin_to_sync_results();
 
 /// Once all ranks of the run have succeeded, and their results are synced. Marks the jobs that have
 /// ended unless any has stopped, and gives the launcher's exit status.
-int conclude_run(const Launch& launch, const Settings& settings, const std::set<JobFolder>& ended,
+int conclude_run(const Launch& launch, const Settings& settings, const EndedJobs& ended,
                  bool has_stopped);
 
 }  // namespace landfall

@@ -10,7 +10,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness import BIN, LANDFALL, LaunchTest, environment_of, is_stopped, main, status_of, wait_for
+from harness import (BIN, LANDFALL, STOPPED, LaunchTest, environment_of, is_stopped, main,
+                     status_of, wait_for)
 
 SAVER = str(BIN / "saving_rank")
 SAMPLES = Path(__file__).parent / "samples"
@@ -150,12 +151,12 @@ class C(DiskTest):
 
     def test_the_example_goes_on_in_three_shifts(self):
         line = (f"--nodes 2 --checkpoint-dir {self.dir}", BIN / self.program)
-        for step in (40, 80, 100):
+        for step, status in (40, STOPPED), (80, STOPPED), (100, 0):
+            job = self.launch(*line)
+            self.assertEqual(job.finish(), status, job.text)
             self.assertIn(f"the sum is {step * (step + 1) // 2}, and the disk has step {step}",
-                          self.succeeds(self.launch(*line)))
-        again = self.launch(*line)
-        self.assertNotEqual(again.finish(), 0)
-        self.assertIn("holds a finished run", again.text)
+                          job.text)
+        self.assertNotIn("the sum is", self.succeeds(self.launch(*line)))
 
 
 class Fortran(C):

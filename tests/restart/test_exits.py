@@ -93,6 +93,10 @@ class Repeats(ExitTest):
                            for node in range(launchers)] or [
                                self.launch(f"{folder} {options}", *command)]
 
+    def assert_refused(self, job, reason):
+        self.assertEqual(job.finish(), 1, job.text)
+        self.assertIn(reason, job.text)
+
     def test_a_finished_line_starts_nothing_if_the_launcher_has_the_name(self):
         for run in self.each_launch("--job sea", "sh", "-c", f"echo began; {SAVER} restore save=1"):
             for count in 2, 0:
@@ -122,9 +126,9 @@ class Repeats(ExitTest):
     def test_under_another_launcher_only_the_same_arguments_go_on_from_an_unmarked_end(self):
         self.succeeds(self.alone("none"))
         self.assertRegex(self.succeeds(self.alone("none")), "(?s)no script has marked.*from 1")
-        self.fails(self.alone("other"), "has come to its end with other arguments")
+        self.assert_refused(self.alone("other"), "has come to its end with other arguments")
         self.assertEqual(self.finish(), 0)
-        self.fails(self.alone("none"), "holds a finished run")
+        self.assert_refused(self.alone("none"), "holds a finished run")
 
     def test_every_launcher_of_a_stopped_run_says_so_also_a_spare_and_a_servers(self):
         server = (f"[ $LANDFALL_RANK = 1 ] && exit; cd $(mktemp -dp .); "

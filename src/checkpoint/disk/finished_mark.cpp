@@ -20,6 +20,13 @@ void sync_results() {
   if (here) checked(::syncfs(here.get()), "sync the results");
 }
 
+bool has_ended_as(const Folder& folder, std::uint64_t id) {
+  if (!folder.has_ended()) return false;
+  const std::uint64_t last = folder.last_claim();
+  if (const auto mark = folder.taken_mark(last)) return mark->ends_with(fmt::format("{:016x}", id));
+  return folder.claim(last).value_or(Claim{}).id == id;
+}
+
 void mark_finished(const Folder& folder) {
   Storage& storage = folder.storage();
   const Path claim = folder.path_of_claim(folder.last_claim());
@@ -40,7 +47,7 @@ void mark_finished(const Folder& folder) {
 }
 
 void note_line(const Folder& folder, std::uint64_t line) try {
-  if (!folder.has_ended() || has_line(folder, line)) return;
+  if (has_line(folder, line)) return;
   const Path claim = folder.path_of_claim(folder.last_claim());
   folder.storage().create(claim / name_line(line));
   folder.storage().sync_folder(claim);

@@ -14,11 +14,14 @@ namespace landfall::disk {
 /// working folder's file system has lost a write.
 void sync_results();
 
+/// Whether the folder's end is that of the Job with this id, and not of one that has superseded it.
+bool has_ended_as(const Folder& folder, std::uint64_t id);
+
 /// Does nothing unless the job has ended. It needs no room.
 void mark_finished(const Folder& folder);
 
-/// Records that the job's results belong to this line, and are synced. Does nothing unless the job
-/// has ended, or if there is no room for an empty file.
+/// Records that the job's results belong to this line, and are synced. Does nothing if there is
+/// no room for an empty file.
 void note_line(const Folder& folder, std::uint64_t line);
 bool has_line(const Folder& folder, std::uint64_t line);
 

@@ -372,7 +372,8 @@ class Restarter {
     input_.end_attempt();
     last_status_ = outcome.exit_status();
     agreement_.note_input(checkpoints_.stored_input());
-    ended_jobs_.merge(outcome.programs().ended_jobs());  // The next attempt may skip them.
+    // The next attempt may skip them.
+    for (const auto& [job, id] : outcome.programs().ended_jobs()) ended_jobs_[job] = id;
     // The job restored before it moved, so one that does not now has given up.
     if (would_undo_move()) checkpoints_.forget_leave();
     const RunEnd end = outcome.end(ranks, would_undo_move());
@@ -430,7 +431,7 @@ class Restarter {
   std::vector<std::pair<LauncherId, Fields>> early_;
   StatusReader reader_{rules_.places, launchers()};
   std::shared_ptr<const Roll> announced_roll_;
-  std::set<JobFolder> ended_jobs_;
+  EndedJobs ended_jobs_;
   Adviser adviser_;
   int interrupt_ = 0;
   int last_status_ = 0;
