@@ -31,7 +31,7 @@ class Requeues(SlurmTest):
         self.assertEqual(text.count("restored 4 whole"), 2, text)
 
     def test_one_that_is_told_to_end_as_it_writes_its_results_writes_them_again(self):
-        text = self.run_task('[ "$SLURM_RESTART_COUNT" ] && exec saving_rank restore leave say=done\n'
+        text = self.run_task('[ "$SLURM_RESTART_COUNT" ] && exec saving_rank restore say=done\n'
                              "exec saving_rank block_sigterm save=3 leave say=left await_sigterm",
                              meanwhile=after(": left", 2, "scancel -b -s USR1 1"))
         self.assertIn("state=COMPLETED", text)
