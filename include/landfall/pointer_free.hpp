@@ -68,10 +68,62 @@ union AsLiteral {
 };
 /// The compiler takes 15 times the type's size in memory.
 template <class T>
-concept ShownPlain = sizeof(T) <= (8 << 20) && requires {
+concept CastsAsConstant = sizeof(T) <= (8 << 20) && requires {
   typename std::bool_constant<(
       static_cast<void>(AsLiteral<T>{.value = __builtin_bit_cast(T, BytesOf<T>{})}), true)>;
 };
+
+// By a bug, some versions of GCC overlook the pointers in an array. The same bug lets a cast make a
+// pointer to a member at any offset, which reads as a constant only if its type is that member's.
+// So these versions can show that a type has no room for a pointer between its numbers.
+
+template <class Element>
+struct ArrayOf {
+  Element one[1];
+};
+
+/// The size of the first of `Numbers` that `value` has at that offset, or 0.
+template <class Number, class... Numbers, class T>
+constexpr std::size_t number_at(const T& value, std::size_t offset) {
+  if (__builtin_constant_p(value.*__builtin_bit_cast(ArrayOf<Number T::*>, offset).one[0]))
+    return sizeof(Number);
+  if constexpr (sizeof...(Numbers) != 0) return number_at<Numbers...>(value, offset);
+  return 0;
+}
+
+/// How many bytes at that offset are a number or padding. In the `image`, padding is no constant.
+template <class T>
+constexpr std::size_t plain_bytes_at(const T& value, const BytesOf<T>& image, std::size_t offset) {
+  if (!__builtin_constant_p(image.bytes[offset])) return 1;
+  return number_at<double, float, int, long, char, unsigned char, unsigned long, unsigned,
+                   std::byte, bool, signed char, short, unsigned short, long long,
+                   unsigned long long, long double, wchar_t, char8_t, char16_t, char32_t>(value,
+                                                                                          offset);
+}
+
+template <class T>
+constexpr bool has_room_for_pointer() {
+  const AsLiteral<T> zero{.value = __builtin_bit_cast(T, BytesOf<T>{})};
+  const auto image = __builtin_bit_cast(BytesOf<T>, zero.value);
+  for (std::size_t offset = 0, room = 0; offset < sizeof(T);) {
+    const std::size_t plain = plain_bytes_at(zero.value, image, offset);
+    room = plain == 0 ? room + 1 : 0;
+    if (room == sizeof(void*)) return true;
+    offset += plain == 0 ? 1 : plain;
+  }
+  return false;
+}
+
+/// Larger types would take the compiler too long.
+template <class T>
+concept LacksRoomForPointer =
+    sizeof(T) <= (64 << 10) && std::bool_constant<!has_room_for_pointer<T>()>::value;
+
+/// Each test counts only if it finds the plainest array of pointers.
+template <class T>
+concept ShownPlain = CastsAsConstant<T> &&
+    (!CastsAsConstant<ArrayOf<void*>> ||
+     (!LacksRoomForPointer<ArrayOf<void*>> && LacksRoomForPointer<T>));
 #endif
 // NOLINTEND(modernize-avoid-c-arrays)
 
@@ -214,8 +266,10 @@ constexpr bool find_pointer() {
 }  // namespace detail
 
 /// A type that is known to hold no pointer. For one of yours that is refused in error, as a union
-/// may be, set kIsPlainData.
+/// may be, set kIsPlainData. The compiler quotes the long line.
+// clang-format off
 template <class T>
-concept PointerFree = !detail::kHoldsPointer<T>;  // It holds a pointer. If not, set kIsPlainData.
+concept PointerFree = !detail::kHoldsPointer<T>;  // It holds a pointer. If not, add: template <> inline constexpr bool landfall::kIsPlainData<YourType> = true;
+// clang-format on
 
 }  // namespace landfall

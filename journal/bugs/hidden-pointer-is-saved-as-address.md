@@ -1,7 +1,5 @@
 # A pointer that C++ cannot see was saved and sent as an address
 
-**Open** only where a bug of GCC hides it, as below.
-
 **Found by** a model that read the manual, which stated it as a limit of [the refusal of pointers](checkpoint-of-spans-saves-addresses.md).
 
 **How it showed.** A class with a constructor held a pointer. Its checkpoint and restore succeeded, and the data that it pointed to did not come back.
@@ -18,7 +16,7 @@ Constant initialization judges those under both, but tells only at run time.
 
 An independent tester (a model) then crashed GCC with an anonymous union. Unions no longer reach the cast.
 
-**What is left.** GCC 12 and 13 skip a class's array members in that check. They accept `constexpr auto a = std::bit_cast<A>(0L)` for `struct A { int* p[1]; }`, without Landfall.
-So an array of pointers still passes where no aggregate shows it. The expected failure is `known.compiler-overlooks-array-of-pointers`.
+**Arrays under GCC.** GCC 12 and 13 skip a class's array members in that check. They accept `constexpr auto a = std::bit_cast<A>(0L)` for `struct A { int* p[1]; }`, without Landfall.
+So there a type must also [show a number or padding in every 8 bytes](../pointers-in-types.md#arrays-under-gcc).
 
-**Test.** `PointerFree.RefusesAPointerThatNoAggregateShows`.
+**Tests.** `PointerFree.RefusesAPointerThatNoAggregateShows` and `PointerFree.RefusesAnArrayOfPointersThatNoAggregateShows`.

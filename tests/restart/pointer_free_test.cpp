@@ -214,6 +214,37 @@ TEST(PointerFree, RefusesAPointerThatNoAggregateShows) {
   expect_refused<Hidden<double>, Either<long>>(0);
 }
 
+// NOLINTBEGIN(modernize-avoid-c-arrays)
+template <class Member>
+struct Between {
+  Between() = default;
+  double before[2];
+  Member member[1];
+  char after[8];
+};
+#pragma pack(push, 1)
+template <class Member>
+struct Packed {
+  Packed() = default;
+  char before;
+  Member member[1];
+};
+#pragma pack(pop)
+struct alignas(64) Padded {
+  Padded() = default;
+  Colour colour;
+  unsigned flags : 3;
+  double place[3];
+};
+// NOLINTEND(modernize-avoid-c-arrays)
+
+TEST(PointerFree, RefusesAnArrayOfPointersThatNoAggregateShows) {
+  expect_refused<Between<int*>, Between<void (*)()>, Between<First<int*>>, Packed<int*>,
+                 Hidden<std::array<const char*, 3>>, Late<std::array<int*, 1>>>(kWays);
+  expect_refused<Between<long>, Between<Particle>, Between<std::complex<double>>, Packed<double>,
+                 Padded, Hidden<std::array<std::uint16_t, 1000>>>(0);
+}
+
 TEST(PointerFree, JudgesAnAnonymousUnion) {
   struct Cell {
     int kind;
