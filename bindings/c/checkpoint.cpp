@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "handles.hpp"
@@ -12,6 +13,17 @@ using landfall::c::required;
 using landfall::c::unwrap;
 
 namespace {
+
+thread_local bool is_caller_fortran = false;
+
+template <class... Arguments>
+std::function<void(Arguments...)> hook_of(int (*hook)(void*, Arguments...), void* context) {
+  if (hook == nullptr) return {};
+  return [=](Arguments... arguments) {
+    if (const int result = hook(context, arguments...); result != 0)
+      throw std::runtime_error("it returned " + std::to_string(result));
+  };
+}
 
 template <class Byte>
 std::vector<std::span<Byte>> spans_of(const lf_array* arrays, size_t count) {
@@ -38,6 +50,9 @@ std::vector<landfall::ArrayForm> forms_of(const lf_array_form* given, size_t cou
 
 lf_status lf_checkpoint_forms(lf_job* job, uint64_t step, const lf_array* arrays,
                               const lf_array_form* forms, size_t count) {
+  using landfall::detail::Language;
+  landfall::detail::note_caller(std::exchange(is_caller_fortran, false) ? Language::fortran
+                                                                        : Language::c);
   return guarded([&] {
     unwrap(job).checkpoint_bytes(step, spans_of<const std::byte>(arrays, count),
                                  forms_of(forms, count));
@@ -93,14 +108,39 @@ lf_status lf_mark_unfinished(lf_job* job) {
   return guarded([&] { unwrap(job).mark_unfinished(); });
 }
 
+lf_status lf_register_output(lf_job* job, FILE* stream) {
+  return guarded([&] { unwrap(job).register_output(stream); });
+}
+
+lf_status lf_register_output_fd(lf_job* job, int descriptor) {
+  return guarded([&] { unwrap(job).register_output(descriptor); });
+}
+
+lf_status lf_register_output_path(lf_job* job, const char* path, int (*flush)(void* context),
+                                  int (*seek)(void* context, uint64_t position), void* context) {
+  return guarded([&] {
+    unwrap(job).register_output(&required(path, "path"), hook_of(flush, context),
+                                hook_of(seek, context));
+  });
+}
+
+lf_status lf_register_uncut_output(lf_job* job, const char* path, int (*flush)(void* context),
+                                   void* context) {
+  return guarded(
+      [&] { unwrap(job).register_uncut_output(&required(path, "path"), hook_of(flush, context)); });
+}
+
+lf_status lf_waive_output(lf_job* job, const char* path) {
+  return guarded([&] { unwrap(job).waive_output(&required(path, "path")); });
+}
+
+void lf_note_fortran_caller(void) { is_caller_fortran = true; }
+
 lf_status lf_before_checkpoint(lf_job* job, int (*hook)(void* context), void* context,
                                uint64_t* id) {
   return guarded([&] {
     required(hook, "hook");
-    const landfall::HookId added = unwrap(job).before_checkpoint([=] {
-      if (const int result = hook(context); result != 0)
-        throw std::runtime_error("it returned " + std::to_string(result));
-    });
+    const landfall::HookId added = unwrap(job).before_checkpoint(hook_of(hook, context));
     if (id != nullptr) *id = static_cast<uint64_t>(added);
   });
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdio>
 #include <functional>
+#include <iosfwd>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -34,6 +36,10 @@ struct ArrayForm {
 namespace detail {
 
 struct Exposure;
+
+enum class Language : std::uint8_t { cpp, c, fortran };
+/// For the bindings. This thread's next checkpoint gives its advice in that language.
+void note_caller(Language language) noexcept;
 
 template <class T>
 auto span_of(T& saveable) {
@@ -239,9 +245,27 @@ class LANDFALL_API Job {
   void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
                         std::span<const ArrayForm> forms);
 
+  /// Declares an output file of this rank, which is open for appending. Checkpoints flush it, sync
+  /// it and save its length. A restore cuts it back, or this call does if it comes later. The
+  /// stream may be closed or destroyed at any time, but not moved. If the job can restart or
+  /// resume, a checkpoint is refused while a file is open for writing that is not declared.
+  void register_output(std::ofstream& stream);
+  void register_output(std::fstream& stream);
+  void register_output(std::FILE* stream);
+  void register_output(int descriptor);
+  /// For another kind of buffer, which `flush` empties while the file is open. After a cut, `seek`
+  /// is told where its descriptor stands. Without `flush`, the file is closed at each checkpoint.
+  void register_output(std::string_view path, std::function<void()> flush = {},
+                       std::function<void(std::uint64_t position)> seek = {});
+  /// For a file that cannot be cut back, such as NetCDF's. Checkpoints call `flush` while it is
+  /// open, and sync it. Several ranks may share it.
+  void register_uncut_output(std::string_view path, std::function<void()> flush);
+  /// A restart may lose or repeat what is written to this file, or anywhere below this folder.
+  void waive_output(std::string_view path);
+
   /// Each checkpoint first runs the hooks, on the caller's thread and in the order of their adding.
-  /// They flush what the library cannot know, such as an ofstream or a NetCDF file. One that throws
-  /// aborts the job, and no rank gets that checkpoint. A hook may make any call but a checkpoint.
+  /// One that throws aborts the job, and no rank gets that checkpoint. A hook may make any call but
+  /// a checkpoint.
   HookId before_checkpoint(std::function<void()> hook);
   /// The hook is not started again.
   void remove_hook(HookId hook);

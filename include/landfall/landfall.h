@@ -6,6 +6,7 @@
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <stdio.h>
 
 #include "landfall/export.h"
 
@@ -147,10 +148,30 @@ LANDFALL_API lf_status lf_wait_for_disk(lf_job* job, bool* on_disk);
 /** For a program that stops early. The run does not count as finished at lf_leave, so the next one
  * goes on from its checkpoint on disk. All ranks call it. */
 LANDFALL_API lf_status lf_mark_unfinished(lf_job* job);
-/** Each checkpoint first runs the hooks, on the caller's thread and in their order. They
- * flush what the library cannot know, such as a NetCDF file. One that returns anything but 0 aborts
- * the job, and no rank gets that checkpoint. A hook may make any call but lf_checkpoint. `id` may
- * be null. */
+/** Declares an output file of this rank, which is open for appending. Checkpoints flush it, sync it
+ * and save its length. A restore cuts it back, or this call does if it comes later. It may be
+ * closed at any time. If the job can restart or resume, a checkpoint is refused while a file is
+ * open for writing that is not declared. */
+LANDFALL_API lf_status lf_register_output(lf_job* job, FILE* stream);
+LANDFALL_API lf_status lf_register_output_fd(lf_job* job, int descriptor);
+/** For another kind of buffer, which `flush` empties while the file is open. After a cut, `seek`,
+ * which may be null, is told where its descriptor stands. Both fail by returning anything but 0.
+ * Without `flush`, the file is closed at each checkpoint. */
+LANDFALL_API lf_status lf_register_output_path(lf_job* job, const char* path,
+                                               int (*flush)(void* context),
+                                               int (*seek)(void* context, uint64_t position),
+                                               void* context);
+/** For a file that cannot be cut back, such as NetCDF's. Checkpoints call `flush` while it is open,
+ * and sync it. Several ranks may share it. */
+LANDFALL_API lf_status lf_register_uncut_output(lf_job* job, const char* path,
+                                                int (*flush)(void* context), void* context);
+/** A restart may lose or repeat what is written to this file, or anywhere below this folder. */
+LANDFALL_API lf_status lf_waive_output(lf_job* job, const char* path);
+/* Only for the Fortran module. This thread's next checkpoint gives its advice in Fortran. */
+LANDFALL_API void lf_note_fortran_caller(void);
+/** Each checkpoint first runs the hooks, on the caller's thread and in their order. One that
+ * returns anything but 0 aborts the job, and no rank gets that checkpoint. A hook may make any call
+ * but lf_checkpoint. `id` may be null. */
 LANDFALL_API lf_status lf_before_checkpoint(lf_job* job, int (*hook)(void* context), void* context,
                                             uint64_t* id);
 /** The hook is not started again. */

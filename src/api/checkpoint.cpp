@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/output.hpp"
 #include "api/team_state.hpp"
 #include "base/device_memory.hpp"
 #include "checkpoint/checkpoints.hpp"
@@ -11,6 +12,8 @@ namespace {
 
 /// Beyond any memory, yet safe to add up over all ranks.
 constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 48;
+
+thread_local detail::Language caller = detail::Language::cpp;
 
 Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& given) {
   job.check();
@@ -36,8 +39,8 @@ Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& g
   world.vote({.operation = call});
   Session& session = *world.session();
   if (!session.checkpoints) {
-    session.checkpoints =
-        std::make_shared<Checkpoints>(job, session.memory(), *session.registration);
+    session.checkpoints = std::make_shared<Checkpoints>(job, session.memory(),
+                                                        *session.registration, *session.outputs);
   }
   return *session.checkpoints;
 }
@@ -65,9 +68,12 @@ void run_hooks(Job& job, Session& session) {
     }
     const Session::Call throws_if_over(session);
   }
+  keep_output(job, session, "its checkpoint ", [&] { session.outputs->flush(); });
 }
 
 }  // namespace
+
+void detail::note_caller(Language language) noexcept { caller = language; }
 
 HookId Job::before_checkpoint(std::function<void()> hook) {
   check();
@@ -97,9 +103,11 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
                            std::span<const ArrayForm> forms) {
   const ConstArrays given{arrays, forms};
+  const detail::Language language = std::exchange(caller, detail::Language::cpp);
   run_hooks(*this, *std::shared_ptr(session_));
   Team::State& world = *world_.state_;
-  world.run_whole([&] { prepare(*this, world, Operation::checkpoint, given).save(step, given); });
+  world.run_whole(
+      [&] { prepare(*this, world, Operation::checkpoint, given).save(step, given, language); });
   session_->show_checkpoint(step);
 }
 
@@ -136,6 +144,10 @@ std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::b
   Team::State& world = *world_.state_;
   const std::optional<std::uint64_t> step = world.run_whole(
       [&] { return prepare(*this, world, Operation::restore, given).restore(given); });
+  keep_output(*this, *session_, "", [&] {
+    session_->outputs->rewind(step ? std::optional(session_->checkpoints->restored_output())
+                                   : std::nullopt);
+  });
   if (step) session_->show_checkpoint(*step);
   return step;
 }

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "api/output.hpp"
 #include "api/request.hpp"
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
@@ -29,6 +30,7 @@ Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
   const auto registration = std::make_shared<Registration>(*bootstrap);
   const std::shared_ptr<Session> session = Session::start(std::move(bootstrap), heap);
   session->registration = registration;
+  session->outputs = std::make_shared<Outputs>();
   if (hook != nullptr) session->set_waiting_hook([hook] { hook->while_waiting(); });
   std::vector<int> everybody(session->job().ranks);
   std::iota(everybody.begin(), everybody.end(), 0);
@@ -104,6 +106,7 @@ Job::~Job() {
   if (session_->is_forked()) return;
   const ScopeExit frees([&] {
     session_->checkpoint_hooks.clear();  // A hook may own a buffer, and so the session.
+    session_->outputs->clear();
     Session::Call(*session_, Session::Call::Finishing{}).release_port();
     if (session_->checkpoints) session_->checkpoints->end(false);
     // After a failure the engine stays a while, to pass on the verdict.
@@ -135,6 +138,7 @@ Job::~Job() {
 
 void Job::leave() {
   if (session_->has_left() || session_->status().ending.load() == NodeStatus::Ending::left) return;
+  finish_output(*this, *session_);
   {
     Session::Call call(*session_);
     const DeadlockDetector::Wait wait(*world_.state_->detector(), call,

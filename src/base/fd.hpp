@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <csignal>
 #include <string>
 #include <system_error>
 #include <utility>
@@ -11,6 +12,10 @@
 #include "landfall/error.hpp"
 
 namespace landfall {
+
+/// With F_SETSIG, tells Landfall's own files from the program's. It has no effect, since nobody
+/// asks for their events.
+inline constexpr int kOwnFileMark = SIGSTKFLT;
 
 /// Owns a file descriptor.
 class Fd {

@@ -12,7 +12,7 @@ add_library(landfall_checkpoint OBJECT area.cpp array_forms.cpp checkpoints.cpp 
                                        flush_fortran.cpp
                                        registration.cpp disk_copies.cpp writer_line.cpp
                                        exit_status.cpp)
-target_sources(landfall_checkpoint PRIVATE watched_cout.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
                                           PRIVATE PkgConfig::SODIUM)
 target_sources(landfall_checkpoint PRIVATE last_flush.cpp)
+target_sources(landfall_checkpoint PRIVATE open_files.cpp output_cut.cpp output_writer.cpp outputs.cpp)

@@ -84,9 +84,11 @@ std::optional<HeldPiece> find_intact(const Offer& offer, int rank, const LongWor
 
 }  // namespace
 
-Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registration)
+Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registration,
+                         Outputs& outputs)
     : job_(job),
       registration_(registration),
+      outputs_(outputs),
       holder_(job, registration),
       launched_as_(job.size()),
       rooms_{Room(memory), Room(memory)} {
@@ -99,16 +101,27 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
   }
   launched_as_[job.rank()] = registration.rank();
   take_maxima(job, launched_as_);
-  if (registration.checkpoint_dir().empty()) return;
+  const LauncherNumbers numbers = holder_.numbers();
+  const std::uint64_t run = numbers.run != 0 ? numbers.run : registration.id();
+  const std::string& folder = registration.checkpoint_dir();
+  outputs.attach({hash_text(registration.name(), run),
+                  folder.empty() ? 0 : hash_text(pack({folder, registration.name()})), run,
+                  numbers.attempt, registration.id(), static_cast<std::uint64_t>(job.rank())},
+                 numbers.run != 0 || !folder.empty());
+  if (folder.empty()) return;
   disk_.emplace(job, memory, registration, holder_, [this](const std::function<void()>& work) {
     attempt(work);
     agree(0);
   });
 }
 
-void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
+void Checkpoints::note_refusal(const std::string& reason) const {
+  holder_.numbers();  // Another rank's word of a restore must not come later, and clear it.
+  holder_.note_refusal(reason);
+}
+
+void Checkpoints::save(std::uint64_t step, ConstArrays arrays, detail::Language language) {
   call_ = "checkpoint";
-  const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(arrays)};
   if (disk_) {
     disk_->open(DiskCopies::Purpose::save);
     disk_->forget_loaded();
@@ -117,6 +130,23 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
+  std::string output;
+  attempt([&] {
+    try {
+      output = pack(outputs_.measure());
+      outputs_.require_declared(language);
+    } catch (const std::runtime_error& error) {
+      const auto* const known = dynamic_cast<const Error*>(&error);
+      if (known != nullptr && known->code() == Code::mismatch) {
+        note_refusal(error.what());
+        throw;
+      }
+      // After a failed sync, a second one would succeed without the data.
+      job_.abort(std::string("its checkpoint ") + error.what());
+      job_.check();
+    }
+  });
+  const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(arrays, output)};
   attempt([&] { holder_.claim(); });
   catch_up();
   if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
@@ -128,7 +158,7 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays) {
     room.is_laid_out = true;
   }
   // Only now have the earlier puts and gets of all ranks landed in the arrays.
-  write_sealed_image(arrays, room.own.bytes(), check_);
+  write_sealed_image(arrays, output, room.own.bytes(), check_);
   std::vector<HeldPiece> pieces = replicate(own, room.theirs);
   pieces.push_back(place(own, room.own));
   std::ranges::for_each(pieces, take_off_seal);
@@ -223,7 +253,7 @@ void Checkpoints::commit(Offer checkpoint) {
     std::erase_if(parts.pieces, [&](const HeldPiece& held) {
       return std::ranges::count(third_wards_, held.piece.rank) > 0;
     });
-    disk_->store(progress_.sequence, parts);
+    disk_->store(progress_.sequence, parts, outputs_.folders());
   }
   job_.world().barrier();
   if (disk_) disk_->confirm(progress_.sequence);
@@ -283,7 +313,7 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
 }
 
 void Checkpoints::hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t step) {
-  attempt([&] { read_image(image, arrays); });
+  attempt([&] { restored_output_ = unpack(read_image(image, arrays)); });
   const bool is_whole = !error_;
   try {
     agree(step);  // No rank may put to the arrays, or get from them, before all are filled.
@@ -477,7 +507,7 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
                                             call_, ~not_lowest, highest));
   }
   const auto rank = static_cast<int>(ranks - failing);
-  std::array<std::uint8_t, 401> first{};  // The code, and then the message.
+  std::array<std::uint8_t, 1025> first{};  // The code, and then the message.
   char* const text = reinterpret_cast<char*>(&first[1]);
   if (mine && rank == job_.rank()) {
     first[0] = static_cast<std::uint8_t>(mine->code());

@@ -8,6 +8,7 @@
 #include "checkpoint/disk_copies.hpp"
 #include "checkpoint/holder.hpp"
 #include "checkpoint/image.hpp"
+#include "checkpoint/outputs.hpp"
 #include "landfall/job.hpp"
 
 namespace landfall {
@@ -18,10 +19,14 @@ namespace landfall {
 /// All calls are collective, and fail on all ranks or on none.
 class Checkpoints {
  public:
-  Checkpoints(Job& job, Memory& memory, const Registration& registration);
+  Checkpoints(Job& job, Memory& memory, const Registration& registration, Outputs& outputs);
 
-  void save(std::uint64_t step, ConstArrays arrays);
+  void save(std::uint64_t step, ConstArrays arrays, detail::Language language);
   std::optional<std::uint64_t> restore(Arrays arrays);
+  /// What the checkpoint of the last restore() has of the output files.
+  const Fields& restored_output() const { return restored_output_; }
+  /// If the program now gives up, no restart would help.
+  void note_refusal(const std::string& reason) const;
   std::vector<std::size_t> saved_sizes();
   std::optional<std::uint64_t> step_on_disk();
   bool wait_for_disk();
@@ -85,6 +90,8 @@ class Checkpoints {
   Job& job_;
   LongWork::Check check_ = [this] { job_.check(); };
   const Registration& registration_;
+  Outputs& outputs_;
+  Fields restored_output_;
   Holder holder_;
   std::optional<DiskCopies> disk_;
   std::vector<int> keepers_;

@@ -264,9 +264,10 @@ void DiskCopies::vacate(Area& own, std::uint64_t sequence) {
   }
 }
 
-void DiskCopies::store(std::uint64_t sequence, const Offer& checkpoint) {
+void DiskCopies::store(std::uint64_t sequence, const Offer& checkpoint,
+                       const Fields& output_folders) {
   line_->keep_only(confirmed_);
-  if (!loaded_) line_->store(sequence, checkpoint.step, checkpoint.pieces);
+  if (!loaded_) line_->store(sequence, checkpoint.step, checkpoint.pieces, output_folders);
   stored_step_ = checkpoint.step;
 }
 

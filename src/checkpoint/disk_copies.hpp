@@ -32,7 +32,7 @@ class DiskCopies {
   /// still being written, `own` gets other memory.
   void vacate(Area& own, std::uint64_t sequence);
   /// Not collective. A barrier must follow.
-  void store(std::uint64_t sequence, const Offer& checkpoint);
+  void store(std::uint64_t sequence, const Offer& checkpoint, const Fields& output_folders);
   /// Without our launcher, it waits for the disk.
   void confirm(std::uint64_t sequence);
 

@@ -6,7 +6,6 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
-#include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <filesystem>
@@ -15,7 +14,6 @@
 #include "base/scope_exit.hpp"
 #include "bootstrap/output_receipt.hpp"
 #include "checkpoint/flush_fortran.hpp"
-#include "checkpoint/watched_cout.hpp"
 
 namespace landfall {
 namespace {
@@ -37,20 +35,6 @@ class Losses {
  private:
   std::optional<std::string> first_;
 };
-
-/// Those whose handlers would cut a write short. The C library then drops its buffer.
-sigset_t interrupting_signals() {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  for (int number = 1; number <= SIGRTMAX; ++number) {
-    struct sigaction action {};
-    if (::sigaction(number, nullptr, &action) == 0 && action.sa_handler != SIG_DFL &&
-        action.sa_handler != SIG_IGN && (action.sa_flags & SA_RESTART) == 0) {
-      ::sigaddset(&signals, number);
-    }
-  }
-  return signals;
-}
 
 /// Leaves the stream's state alone, whose change may throw. That state shows no loss, since
 /// programs set it to mute a stream.
@@ -144,22 +128,12 @@ void flush_c_streams(Losses& losses) {
 }
 
 std::optional<std::string> flush_buffers() {
-  const sigset_t interrupting = interrupting_signals();
-  sigset_t before;
-  ::pthread_sigmask(SIG_BLOCK, &interrupting, &before);
-  const ScopeExit unblocks([&] { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); });
+  const UninterruptedWrites guard;
   Losses losses;
   flush_stream(std::cout, "standard output", losses);
   flush_stream(std::wcout, "standard output", losses);
   flush_stream(std::clog, "standard error", losses);
   flush_stream(std::wclog, "standard error", losses);
-  watch_cout();  // The program may have parted it from C's since it joined.
-  if (const int error = lost_cout_error(); error != 0 && error != EBADF) {
-    losses.note(
-        fmt::format("cannot flush standard output: an earlier write has failed ({}). If the "
-                    "program has dealt with that, let it call std::cout.clear()",
-                    std::generic_category().message(error)));
-  }
   flush_fortran_log();
   flush_c_streams(losses);
   return losses.first();
@@ -167,8 +141,21 @@ std::optional<std::string> flush_buffers() {
 
 }  // namespace
 
+UninterruptedWrites::UninterruptedWrites() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (int number = 1; number <= SIGRTMAX; ++number) {
+    struct sigaction action {};
+    if (::sigaction(number, nullptr, &action) == 0 && action.sa_handler != SIG_DFL &&
+        action.sa_handler != SIG_IGN && (action.sa_flags & SA_RESTART) == 0) {
+      ::sigaddset(&signals, number);
+    }
+  }
+  ::sigdelset(&signals, SIGSEGV);  // Blocked, it would kill without running any handler.
+  ::pthread_sigmask(SIG_BLOCK, &signals, &before_);
+}
+
 void prepare_output() {
-  watch_cout();
   // A full buffer ends within a line, to which the next attempt's first would be glued.
   const bool is_unbuffered = ::__fbufsize(stdout) == 1;
   if (!is_unbuffered) ::setlinebuf(stdout);

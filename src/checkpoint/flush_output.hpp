@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <cstdio>
 #include <functional>
 #include <optional>
@@ -16,6 +17,19 @@ FILE* _IO_iter_next(FILE*);
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace landfall {
+
+/// Holds back the signals whose handlers would cut a write short. The C library would then drop its
+/// buffer.
+class UninterruptedWrites {
+ public:
+  UninterruptedWrites();
+  UninterruptedWrites(const UninterruptedWrites&) = delete;
+  UninterruptedWrites& operator=(const UninterruptedWrites&) = delete;
+  ~UninterruptedWrites() { ::pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
 
 /// As a job joins that may restart or resume. Begins to watch for output that is lost.
 void prepare_output();

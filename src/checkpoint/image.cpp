@@ -34,15 +34,27 @@ void read(const HeldPiece& image, std::uint64_t at, std::span<std::byte> into) {
           Code::invalid_argument);
 }
 
-}  // namespace
-
-std::uint64_t sealed_size(ConstArrays arrays) {
-  std::uint64_t size = header_size(arrays.bytes.size()) + sizeof(CheckpointPiece::checksum);
-  for (const Bytes array : arrays.bytes) size += array.size();
-  return size + encode_forms(arrays.forms).size() * sizeof(std::uint64_t);
+std::string block_of(std::string_view output) {
+  if (output.empty()) return "";
+  const std::uint64_t size = output.size();
+  return std::string(reinterpret_cast<const char*>(&size), sizeof size) += output;
 }
 
-void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,
+/// Output follows the forms, which must then be there.
+std::vector<std::uint64_t> forms_of(ConstArrays arrays, std::string_view output) {
+  if (!arrays.forms.empty() || output.empty()) return encode_forms(arrays.forms);
+  return encode_forms(std::vector<ArrayForm>(arrays.bytes.size()));
+}
+
+}  // namespace
+
+std::uint64_t sealed_size(ConstArrays arrays, std::string_view output) {
+  std::uint64_t size = header_size(arrays.bytes.size()) + sizeof(CheckpointPiece::checksum);
+  for (const Bytes array : arrays.bytes) size += array.size();
+  return size + forms_of(arrays, output).size() * sizeof(std::uint64_t) + block_of(output).size();
+}
+
+void write_sealed_image(ConstArrays arrays, std::string_view output, std::span<std::byte> image,
                         const LongWork::Check& check) {
   LongWork work(check);
   std::uint64_t checksum = 0;
@@ -58,8 +70,10 @@ void write_sealed_image(ConstArrays arrays, std::span<std::byte> image,
   write(bytes_of(std::uint64_t{arrays.bytes.size()}));
   for (const Bytes array : arrays.bytes) write(bytes_of(std::uint64_t{array.size()}));
   for (const Bytes array : arrays.bytes) write(array);
-  const std::vector<std::uint64_t> forms = encode_forms(arrays.forms);
+  const std::vector<std::uint64_t> forms = forms_of(arrays, output);
   write(std::as_bytes(std::span(forms)));
+  const std::string block = block_of(output);
+  write(std::as_bytes(std::span(block)));
   std::ranges::copy(bytes_of(checksum), image.begin());
   finish_streaming();
 }
@@ -118,10 +132,24 @@ std::string describe_misfit(const HeldPiece& image, Arrays arrays) {
   return describe_other_form(forms, arrays.forms);
 }
 
-void read_image(const HeldPiece& image, Arrays arrays) {
+std::string read_image(const HeldPiece& image, Arrays arrays) {
   std::uint64_t at = header_size(arrays.bytes.size());
   for (const std::span<std::byte> array : arrays.bytes)
     read(image, std::exchange(at, at + array.size()), array);
+  const auto next_number = [&] {
+    std::uint64_t number = 0;
+    if (at < image.piece.bytes) read(image, at, std::as_writable_bytes(std::span(&number, 1)));
+    at += sizeof number;
+    return number;
+  };
+  for (std::size_t form = 0; form < arrays.bytes.size(); ++form) {
+    at += 2 * sizeof at;  // Its kind and bits.
+    const std::uint64_t extents = next_number();
+    at += extents * sizeof at;
+  }
+  std::string output(next_number(), '\0');
+  read(image, at, std::as_writable_bytes(std::span(output)));
+  return output;
 }
 
 }  // namespace landfall

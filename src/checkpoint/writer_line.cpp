@@ -212,7 +212,7 @@ void WriterLine::post(Letter letter) {
 void WriterLine::tell(const Fields& message) { post({message.at(0), 0, {{message, nullptr}}}); }
 
 void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
-                       const std::vector<HeldPiece>& pieces) {
+                       const std::vector<HeldPiece>& pieces, const Fields& output_folders) {
   Letter letter{disk::kStored, sequence};
   for (auto next = pieces.begin(); next != pieces.end();) {
     const std::shared_ptr<const Fd> file = next->file;
@@ -227,8 +227,8 @@ void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
     // Descriptors that wait for a paused writer would use up the limit on those in flight.
     letter.packets.emplace_back(std::move(message), file->get() == memory_.get() ? nullptr : file);
   }
-  letter.packets.emplace_back(disk::fields_of(disk::kStored, sequence, step, pieces.size()),
-                              nullptr);
+  letter.packets.emplace_back(
+      disk::fields_of(disk::kStored, sequence, step, pieces.size(), pack(output_folders)), nullptr);
   post(std::move(letter));
 }
 

@@ -43,7 +43,8 @@ class WriterLine {
 
   /// It replaces any earlier message of its kind.
   void tell(const Fields& message);
-  void store(std::uint64_t sequence, std::uint64_t step, const std::vector<HeldPiece>& pieces);
+  void store(std::uint64_t sequence, std::uint64_t step, const std::vector<HeldPiece>& pieces,
+             const Fields& output_folders);
   /// The memory of all other checkpoints may now change.
   void keep_only(std::uint64_t sequence);
   /// Only the node's first rank is told any.

@@ -14,6 +14,7 @@
 namespace landfall {
 
 class Checkpoints;
+class Outputs;
 class Registration;
 
 /// Ends the reason of a rank that aborts because it waits for `rank` in vain.
@@ -196,6 +197,7 @@ class Session {
   std::shared_ptr<Registration> registration;
   std::shared_ptr<Checkpoints> checkpoints;  ///< Made by the first call that needs it.
   CheckpointHooks checkpoint_hooks;
+  std::shared_ptr<Outputs> outputs;
 
  private:
   Session(std::unique_ptr<Bootstrap>& bootstrap, const Settings& settings, const HeapRequest& heap);

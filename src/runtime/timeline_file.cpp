@@ -188,12 +188,11 @@ void take_free(std::filesystem::path& path, const std::string& job_mark) {
 /// Until the program ends or claims again, since it may yet spawn a job that has another mark.
 void keep_in_use(const Fd& first) {
   static std::atomic<int> kept = -1;
-  // Between jobs the program may have closed it, and opened a file of its own under that number. So
-  // it bears a mark that has no effect: a signal for events, which it does not ask for.
-  constexpr int kMark = SIGSTKFLT;
+  // Between jobs the program may have closed it, and opened a file of its own under that number.
   lock_byte(first.get(), F_OFD_SETLK, F_RDLCK, kWritingByte);
-  if (const int last = kept.exchange(-1); last >= 0 && fcntl(last, F_GETSIG) == kMark) close(last);
-  fcntl(first.get(), F_SETSIG, kMark);
+  if (const int last = kept.exchange(-1); last >= 0 && fcntl(last, F_GETSIG) == kOwnFileMark)
+    close(last);
+  fcntl(first.get(), F_SETSIG, kOwnFileMark);
   kept = fcntl(first.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
 }
 
@@ -208,6 +207,7 @@ Fd claim(std::filesystem::path& path, std::uint64_t job_id) {
   if (!find_taken(path, job_mark)) take_free(path, job_mark);
   keep_in_use(first);
   Fd file = open_timeline(path);
+  fcntl(file.get(), F_SETSIG, kOwnFileMark);
   lock_byte(file.get(), F_OFD_SETLK, F_RDLCK, kWritingByte);
   checked(fcntl(file.get(), F_SETFL, O_APPEND), writing(path));
   return file;

@@ -126,6 +126,7 @@ void Desk::store(Line& line, const Fields& message) {
   auto& [snapshot, ranks] = gathering_[sequence];
   snapshot.sequence = sequence;
   snapshot.step = number_at(message, 2);
+  for (const std::string& folder : unpack(message.at(4))) snapshot.output_folders.insert(folder);
   // Those before them are of a checkpoint whose last packet found the socket full.
   for (const auto& [node, rank, source] : std::span(pieces).last(number_at(message, 3)))
     snapshot.parts[node][rank] = source;

@@ -226,6 +226,14 @@ void PosixStorage::sync_folder(const Path& folder) {
   run("sync", folder, [&] { return ::fsync(fd.get()); });
 }
 
+void PosixStorage::sync_file_system(const Path& folder) {
+  run("sync the output in", folder, [&] {
+    const Fd fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!fd) return errno == ENOENT || errno == EACCES ? 0 : -1;
+    return ::syncfs(fd.get());
+  });
+}
+
 void PosixStorage::rename(const Path& from, const Path& to) {
   run("rename", from, [&] { return ::rename(from.c_str(), to.c_str()); });
 }

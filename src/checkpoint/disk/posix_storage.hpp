@@ -21,6 +21,7 @@ class PosixStorage final : public Storage {
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;
   void sync_folder(const Path& folder) override;
+  void sync_file_system(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;
   bool remove_entry(const Path& path) override;
   void lock(const Path& file) override;

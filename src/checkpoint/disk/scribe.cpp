@@ -116,6 +116,8 @@ bool Scribe::write_part(const Snapshot& snapshot, int part,
   tenancy_.check();
   const Path home = folder_.path_of(tenancy_.key_of(snapshot.sequence));
   storage_.make_folder(home);
+  // No restart would write those files again. The ranks have synced the ones that are registered.
+  for (const Path& folder : snapshot.output_folders) storage_.sync_file_system(folder);
   return write_file(home / name_part(part), [&](Storage::Output& output) {
     output.append(encode(describe_part(tenancy_.claim(), snapshot, part)));
     for (const auto& [rank, source] : snapshot.parts.at(part)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "checkpoint/disk/tenancy.hpp"
 
@@ -22,6 +23,7 @@ struct Snapshot {
   std::uint64_t step = 0;
   /// By node and rank: its own, and those of the nodes whose second copies it keeps.
   std::map<int, std::map<std::uint64_t, Source>> parts;
+  std::set<Path> output_folders{};  ///< On the file systems where its ranks may have closed files.
 };
 
 /// Changes a claimed folder, in an order that may be cut off anywhere by a loss of power.

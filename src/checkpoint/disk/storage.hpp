@@ -74,6 +74,8 @@ class Storage {
   /// It may exist. Its parent must.
   virtual void make_folder(const Path& folder) = 0;
   virtual void sync_folder(const Path& folder) = 0;
+  /// All of it, if there is such a folder.
+  virtual void sync_file_system(const Path& folder) = 0;
   /// Within one folder. It replaces a file, but no folder that holds anything.
   virtual void rename(const Path& from, const Path& to) = 0;
   /// A file, link or empty folder, which need not exist. False for a folder that holds anything.

@@ -54,7 +54,8 @@ inline constexpr const char* kProcess = "process";
 /// Node, rank, offset, bytes and checksum of each. They lie in the attached file, or else in the
 /// rank's memory file.
 inline constexpr const char* kPieces = "pieces";
-/// Sequence, step, and how many of the last pieces belong to it.
+/// Sequence, step, how many of the last pieces belong to it, and the packed folders of the rank's
+/// output.
 inline constexpr const char* kStored = "stored";
 /// Target, confirmed and wait_for_claim, as in Orders. From the node's first rank.
 inline constexpr const char* kOrders = "orders";

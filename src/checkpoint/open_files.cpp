@@ -1,0 +1,74 @@
+#include "checkpoint/open_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/fd.hpp"
+
+namespace landfall {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// As the library is loaded. Never destroyed, since a static Job may end after the other statics.
+const std::vector<OpenFile>& inherited = *new std::vector([]() noexcept {
+  std::vector<OpenFile> files;
+  try {
+    files = list_open_files();
+  } catch (const std::exception&) {
+    // A checkpoint meets the same error.
+  }
+  // None of these has come through exec. An interpreter may have opened them before it loaded this.
+  std::erase_if(files, [](const OpenFile& file) { return ::fcntl(file.descriptor, F_GETFD) != 0; });
+  return files;
+}());
+
+}  // namespace
+
+std::vector<OpenFile> list_open_files() {
+  std::vector<OpenFile> files;
+  const long limit = ::sysconf(_SC_OPEN_MAX);  // Valgrind keeps its own above it.
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/thread-self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    struct stat file {};
+    if (descriptor < limit && (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
+        ::fstat(descriptor, &file) == 0) {
+      files.push_back({descriptor, id_of(file), is_output_file(file)});
+    }
+  }
+  return files;
+}
+
+bool is_output_file(const struct stat& file) {
+  const auto is_behind = [&](int descriptor) {
+    struct stat standard {};
+    return ::fstat(descriptor, &standard) == 0 && id_of(standard) == id_of(file);
+  };
+  return S_ISREG(file.st_mode) && file.st_nlink > 0 && !is_behind(STDOUT_FILENO) &&
+         !is_behind(STDERR_FILENO);
+}
+
+bool is_foreign(const OpenFile& file) {
+  if (std::ranges::count(inherited, file.id, &OpenFile::id) > 0 ||
+      ::fcntl(file.descriptor, F_GETSIG) == kOwnFileMark)
+    return true;
+  const std::string path = path_of(file.descriptor);
+  const fs::path folder = fs::path(path).parent_path();
+  // MPI, UCX and libfabric share memory through these folders. NFS and FUSE only rename a file that
+  // is deleted while it is open.
+  return path.empty() || folder == "/dev/shm" || folder == "/dev/hugepages" ||
+         path.starts_with("/proc/") || path.starts_with("/sys/") || path.ends_with(" (deleted)") ||
+         path.starts_with((folder / ".nfs").native()) ||
+         path.starts_with((folder / ".fuse_hidden").native());
+}
+
+std::string path_of(int descriptor) {
+  std::error_code closed;
+  return fs::read_symlink(fmt::format("/proc/thread-self/fd/{}", descriptor), closed);
+}
+
+}  // namespace landfall

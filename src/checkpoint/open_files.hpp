@@ -1,0 +1,30 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <string>
+#include <utility>
+#include <vector>
+
+// The files that this process has open for writing.
+
+namespace landfall {
+
+/// A device and an inode.
+using FileId = std::pair<dev_t, ino_t>;
+inline FileId id_of(const struct stat& file) { return {file.st_dev, file.st_ino}; }
+
+struct OpenFile {
+  int descriptor = -1;
+  FileId id;
+  bool is_output = false;  ///< As is_output_file().
+};
+
+std::vector<OpenFile> list_open_files();
+/// Whether it is a regular file with a name, other than standard output and error.
+bool is_output_file(const struct stat& file);
+/// Whether it belongs to whoever started the program, to the system or to Landfall.
+bool is_foreign(const OpenFile& file);
+std::string path_of(int descriptor);
+
+}  // namespace landfall

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <cstdio>
+#include <functional>
+#include <iosfwd>
+
+#include "checkpoint/open_files.hpp"
+
+namespace landfall {
+
+/// The program's way of writing to a registered file. Any of the calls may be null.
+struct OutputWriter {
+  int descriptor = -1;  ///< -1 stands for all that the process has of the file.
+  /// Throws if any output is lost.
+  std::function<void()> flush{};
+  std::function<void(std::uint64_t position)> seek{};
+  /// Whether the stream exists, and has `descriptor`. Nothing else is called otherwise.
+  std::function<bool()> is_alive{};
+  bool can_cut = true;
+  FileId file{};
+
+  bool writes_to(const OpenFile& open) const {
+    return open.id == file && (descriptor < 0 || descriptor == open.descriptor) &&
+           (!is_alive || is_alive());
+  }
+};
+
+OutputWriter writer_of(FILE* stream);
+OutputWriter writer_of(std::ostream& stream, std::filebuf& buffer);
+
+}  // namespace landfall

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "bootstrap/fields.hpp"
+#include "checkpoint/output_cut.hpp"
+#include "checkpoint/output_writer.hpp"
+#include "landfall/job.hpp"
+
+namespace landfall {
+
+/// The output files that one rank has declared to its Job, as docs/output.md has them. Any thread
+/// may call. If a call throws, output may be lost, so the caller ends the job.
+class Outputs {
+ public:
+  using Path = std::filesystem::path;
+
+  /// Before the first restore or checkpoint. Only a job that `can_return`, by a restart or from its
+  /// folder, needs notes, syncs and declarations.
+  void attach(const OutputOwner& owner, bool can_return);
+  /// `path` is canonical. `writer` is missing for a file that is never open at a checkpoint.
+  void add(const Path& path, std::optional<OutputWriter> writer);
+  void waive(const Path& path);
+
+  void flush();
+  /// At a job's end. It leaves out the hooks of files that cannot be cut, which may be collective.
+  void finish();
+  /// After flush(). Syncs the files, and gives what a checkpoint keeps of them.
+  Fields measure();
+  /// Throws Error(Code::mismatch), after which the job may go on.
+  void require_declared(detail::Language language);
+  /// One on each file system where the program may have closed a file.
+  std::vector<std::string> folders();
+  /// After a restore, with what measure() gave for its checkpoint. Nothing if it found none.
+  void rewind(const std::optional<Fields>& checkpoint);
+  /// Drops the hooks, which may own the Job's memory.
+  void clear();
+
+ private:
+  struct File {
+    bool can_cut = true;
+    bool is_settled = false;  ///< What earlier attempts wrote has been dealt with.
+    std::uint64_t start = 0;  ///< The length that it had then.
+    struct stat synced {};
+    bool is_active = false;  ///< It was open at the last checkpoint, or had changed.
+  };
+  struct Saved {
+    std::string absolute;
+    std::string relative;  ///< To the working folder, which may differ on a spare.
+    std::uint64_t length = 0;
+  };
+
+  /// Takes it out of `saved_`.
+  std::optional<std::uint64_t> take_saved(const Path& path);
+  void settle(const Path& path, File& file, bool may_cut);
+  /// Lets the writers of what was `before` go on at `position` of `path`, or if they are not so far
+  /// and need not be, where they are.
+  void reposition(const Path& path, FileId before, std::uint64_t position, bool is_exact);
+  void flush_if(const std::function<bool(const OutputWriter&)>& is_wanted);
+
+  std::recursive_mutex mutex_;  ///< A hook may register a file.
+  Path folder_ = path_of_folder();
+  OutputOwner owner_;
+  bool can_return_ = false;
+  bool has_begun_ = false;  ///< With a restore or a checkpoint.
+  std::map<Path, File> files_;
+  std::vector<OutputWriter> writers_;
+  std::vector<Saved> saved_;  ///< Of the restored checkpoint, and not registered since.
+  std::set<Path> waived_;
+
+  static Path path_of_folder();
+};
+
+}  // namespace landfall
