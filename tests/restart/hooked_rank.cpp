@@ -44,6 +44,7 @@ int main(int /*count*/, char** arguments) {
   }
   int step = 0;
   std::ofstream log(fmt::format("series{}", job.rank()));
+  job.waive_output(".");  // Only a hook flushes it, and the test reads what a restart would cut.
   const landfall::HookId removed = job.before_checkpoint([&] { log << "removed "; });
   landfall::HookId once{};
   once = job.before_checkpoint([&] {

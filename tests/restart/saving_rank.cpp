@@ -339,6 +339,7 @@ void take_disk_step(landfall::Job& job, const State& state, const std::string& a
   } else if (action == "await_sigterm") {
     ::sigwaitinfo(&sigterm, nullptr);
   } else {
+    job.waive_output(".");
     take_output_step(action, value);
   }
 }
@@ -411,6 +412,7 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
   } else if (action == "raise_if_file") {
     if (std::filesystem::exists(value)) std::raise(SIGKILL);
   } else if (action == "buffer") {
+    job.waive_output(value);
     buffer_output(value);
   } else if (action == "sleep") {
     std::this_thread::sleep_for(std::chrono::seconds(std::stoi(value)));

@@ -28,8 +28,9 @@ struct Settings {
 /// One process's events, in a file of its own.
 class Log {
  public:
-  Log(const std::filesystem::path& folder, const landfall::Job& job) {
+  Log(const std::filesystem::path& folder, landfall::Job& job) {
     std::filesystem::create_directories(folder);
+    job.waive_output(folder.native());
     file_.exceptions(std::ios::failbit | std::ios::badbit);
     file_.open(folder / fmt::format("{}-{}.life", job.rank(), wall_microseconds()));
     write("start", {{"rank", job.rank()}, {"ranks", job.size()}, {"pid", getpid()}});
