@@ -3,6 +3,10 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 add_restart_tests(helpers Filters Archivers Suspended)
 add_restart_tests(deputies Variables Receipts Causes)
 
+add_executable(output_rank output_rank.cpp)
+target_link_libraries(output_rank PRIVATE landfall fmt::fmt)
+add_restart_tests(registered Restarts Losses Refusals Folders PowerCuts Replacements)
+
 add_executable(campaign_rank campaign_rank.c)
 target_compile_definitions(campaign_rank PRIVATE _GNU_SOURCE)
 target_link_libraries(campaign_rank PRIVATE landfall)

@@ -1,5 +1,6 @@
 // In the first attempt, rank 0 takes a checkpoint, buffers "old" for the file `series`, and does as
-// its argument says: die, compute or wait. In the next it appends "new".
+// its argument says: die, compute or wait. In the next it appends "new". With "forget", it
+// checkpoints beside that file.
 
 #include <landfall/landfall.h>
 #include <signal.h>
@@ -35,6 +36,7 @@ int main(int count, char** words) {
   const lf_array state = {&count, sizeof count};
   check(lf_join(&job));
   check(lf_restore(job, &step, &state, 1, NULL));
+  if (strcmp(words[1], "forget") == 0) fopen("series", "a");
   if (step == 0) {
     check(lf_checkpoint(job, 1, &state, 1));
     linger(job, words[1]);

@@ -1,0 +1,149 @@
+// Takes the steps that its arguments name, as ACTION[=VALUE][@RANK][#ATTEMPT], on one file at a
+// time.
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "landfall/landfall.hpp"
+
+namespace {
+
+using Text = const std::string&;
+
+/// One of the ways to write a file.
+struct File {
+  File(Text its_kind, Text its_path) : kind(its_kind), path(its_path) {
+    if (kind == "ofstream") {
+      stream.open(path, std::ios::app);
+    } else if (kind == "a" || kind == "w") {
+      c_stream = std::fopen(path.c_str(), kind.c_str());
+    } else if (kind == "FILE_at_start") {
+      c_stream = ::fdopen(::open(path.c_str(), O_RDWR | O_CREAT, 0666), "r+");
+    } else {
+      descriptor =
+          ::open(path.c_str(), O_WRONLY | O_CREAT | (kind == "fd_at_start" ? 0 : O_APPEND), 0640);
+    }
+  }
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() {
+    flush();
+    if (c_stream != nullptr) std::fclose(c_stream);
+    if (descriptor >= 0) ::close(descriptor);
+  }
+
+  void declare(landfall::Job& job) {
+    if (kind == "ofstream") return job.register_output(stream);
+    if (c_stream != nullptr) return job.register_output(c_stream);
+    if (kind == "hook") return job.register_output(path, [this] { flush(); });
+    if (kind == "uncut") return job.register_uncut_output(path, [this] { flush(); });
+    job.register_output(descriptor);
+  }
+  void put(Text line) {
+    if (kind == "ofstream") stream << line;
+    if (c_stream != nullptr) std::fputs(line.c_str(), c_stream);
+    if (descriptor >= 0) buffer += line;
+    if (kind.starts_with("fd")) flush();
+  }
+  void flush() {
+    stream.flush();
+    if (c_stream != nullptr) std::fflush(c_stream);
+    if (!buffer.empty()) std::ignore = ::write(descriptor, buffer.data(), buffer.size());
+    buffer.clear();
+  }
+
+  std::string kind;
+  std::string path;
+  std::ofstream stream;
+  std::FILE* c_stream = nullptr;
+  int descriptor = -1;
+  std::string buffer;
+};
+
+/// Removes `mark` and what follows it, and returns the latter.
+std::string take_suffix(std::string& text, char mark) {
+  const std::size_t at = text.find(mark);
+  std::string suffix = at == std::string::npos ? "" : text.substr(at + 1);
+  text = text.substr(0, at);
+  return suffix;
+}
+
+void limit_files(bool to_nothing) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  limit.rlim_cur = to_nothing ? 0 : limit.rlim_max;
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &limit);
+}
+
+void open_what_is_no_output() {
+  ::memfd_create("scratch", 0);
+  std::tmpfile();
+  ::dup(STDOUT_FILENO);
+  ::open("/proc/self/comm", O_WRONLY);
+  ::open("/proc/self/exe", O_RDONLY);
+}
+
+}  // namespace
+
+int main(int count, char** words) try {
+  std::unique_ptr<File> file;  // It outlives the Job, unless a step closes it.
+  landfall::Job job;
+  std::uint64_t step = 0;
+  const char* const restarts = std::getenv("LANDFALL_RESTARTS");  // NOLINT(concurrency-mt-unsafe)
+  const auto run_to = [&](Text last) {
+    while (step < std::stoull(last)) {
+      file->put(fmt::format("{}\n", ++step));
+      if (step % 100 == 0) job.checkpoint(step);
+    }
+  };
+  const std::map<std::string, std::function<void(std::string)>> actions{
+      {"open",
+       [&](std::string kind) {
+         const std::string path = fmt::format(fmt::runtime(take_suffix(kind, ':')), job.rank());
+         file = std::make_unique<File>(kind, path);
+       }},
+      {"register",
+       [&](Text path) { path.empty() ? file->declare(job) : job.register_output(path); }},
+      {"waive", [&](Text path) { job.waive_output(path); }},
+      {"put", [&](Text line) { file->put(line + '\n'); }},
+      {"flush", [&](Text) { file->flush(); }},
+      {"close", [&](Text) { file.reset(); }},
+      {"keep_format",
+       [&](Text) { file->stream.copyfmt(std::ostringstream().copyfmt(file->stream)); }},
+      {"restore", [&](Text) { step = job.restore().value_or(0); }},
+      {"save", [&](Text) { job.checkpoint(++step); }},
+      {"run_to", run_to},
+      {"barrier", [&](Text) { job.world().barrier(); }},
+      {"wait_for_disk", [&](Text) { std::puts(job.wait_for_disk() ? "on disk" : "not on disk"); }},
+      {"kill", [&](Text) { std::raise(SIGKILL); }},
+      {"fill_disk", [&](Text) { limit_files(true); }},
+      {"free_disk", [&](Text) { limit_files(false); }},
+      {"no_output", [&](Text) { open_what_is_no_output(); }},
+      {"rename", [&](Text path) { std::filesystem::rename(file->path, path); }},
+      {"touch", [&](Text path) { std::ofstream{path}.flush(); }},
+      {"await", [&](Text path) {
+         while (!std::filesystem::exists(path)) ::usleep(10'000);
+       }}};
+  for (std::string word : std::span(words, count).subspan(1)) {
+    const std::string attempt = take_suffix(word, '#');
+    const std::string rank = take_suffix(word, '@');
+    const std::string value = take_suffix(word, '=');
+    if ((attempt.empty() || attempt == (restarts != nullptr ? restarts : "0")) &&
+        (rank.empty() || std::stoi(rank) == job.rank()))
+      actions.at(word)(value);
+  }
+  job.leave();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "error: %s\n", error.what());
+  return 1;
+}

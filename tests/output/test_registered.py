@@ -1,0 +1,280 @@
+"""Registered files have each record once and whole, and others refuse the checkpoint."""
+
+import os
+import shutil
+import signal
+
+from harness import BIN, LANDFALL, LaunchTest, environment_of, main, wait_for
+
+RANK = BIN / "output_rank"
+KINDS = ("ofstream", "a", "FILE_at_start", "fd", "fd_at_start", "hook")
+WITH_FOLDER = "--job sea --checkpoint-dir saved"
+
+
+def series(last):
+    return "".join(f"{step}\n" for step in range(1, last + 1))
+
+
+class OutputTest(LaunchTest):
+    def model(self, steps, options="--max-restarts 2"):
+        return self.launch(options, RANK, *steps.split())
+
+    def read(self, name="out"):
+        return (self.folder / name).read_text()
+
+    def gives(self, steps, expected, name="out", restarts=1):
+        text = self.succeeds(self.model(steps))
+        self.assertEqual(text.count("landfall: restart "), restarts, text)
+        self.assertEqual(self.read(name), expected)
+        self.assertEqual(list(self.folder.glob("*.cut-*")), [])
+
+    def is_refused(self, steps, *causes, options="--max-restarts 2", restarts=0):
+        job = self.model(steps, options)
+        self.fails(job, "no restart can cure", *causes)
+        self.assertEqual(job.text.count("landfall: restart "), restarts, job.text)
+        return job.text
+
+
+class Restarts(OutputTest):
+    def test_a_kill_leaves_no_hole_and_no_repeat(self):
+        for kind in KINDS:
+            for start in "restore {} register", "{} register restore":
+                with self.subTest(kind=kind, start=start):
+                    name = kind + start[-1]
+                    self.succeeds(self.model(
+                        start.format(f"open={kind}:{name}{{}}") + " run_to=850#0 flush@0 barrier "
+                        "kill@1#0 run_to=1000", "--nodes 2 --max-restarts 1"))
+                    for rank in range(2):
+                        self.assertEqual(self.read(f"{name}{rank}"), series(1000))
+
+    def test_no_line_is_glued_to_half_a_buffer(self):
+        self.gives(f"restore open=a:out register save#0 put={'x' * 10000} kill#0", "x" * 10000 + "\n")
+
+    def test_before_the_first_checkpoint_keep_older_data_and_one_header(self):
+        for start in ("restore {0} register put=header#0 put=header#1",
+                      "restore {0} put=header flush register", "{0} register put=header restore"):
+            with self.subTest(start):
+                (self.folder / "out").write_text("older\n")
+                self.gives(start.format("open=ofstream:out") +
+                           " run_to=50 flush kill#0 run_to=150 flush kill#1",
+                           "older\nheader\n" + series(150), restarts=2)
+
+    def test_cut_back_a_file_that_was_first_opened_after_the_checkpoint(self):
+        (self.folder / "february").write_text("older\n")
+        self.gives("restore open=ofstream:january#0 register#0 run_to=100#0 close "
+                   "open=ofstream:february register put=new flush kill#0",
+                   "older\nnew\n", "february")
+        self.assertEqual(self.read("january"), series(100))
+
+    def test_cut_back_a_file_that_is_closed_at_each_checkpoint(self):
+        self.gives("restore register=out open=a:out put=1#0 close save#0 "
+                   "open=a:out put=2 close kill#0", "1\n2\n")
+
+    def test_remember_a_closed_file_through_a_further_restart(self):
+        self.gives("restore open=a:out#0 register#0 put=1#0 close save#0 save#1 kill#0 "
+                   "open=a:out register put=2 flush kill#1", "1\n2\n", restarts=2)
+
+    def test_only_flush_a_file_that_cannot_be_cut(self):
+        self.gives("restore open=uncut:out register put=1#0 save#0 put=2 flush kill#0", "1\n2\n2\n")
+
+    def test_follow_a_symbolic_link(self):
+        (self.folder / "out").symlink_to("target")
+        self.gives("restore open=hook:out register run_to=150 flush kill#0", series(150), "target")
+        self.assertTrue((self.folder / "out").is_symlink())
+
+    def test_only_flush_a_pipe(self):
+        os.mkfifo(self.folder / "pipe")
+        pipe = os.open(self.folder / "pipe", os.O_RDWR | os.O_NONBLOCK)
+        self.addCleanup(os.close, pipe)
+        self.succeeds(self.model("restore open=ofstream:pipe register put=1#0 save#0 kill#0 put=2"))
+        self.assertEqual(os.read(pipe, 100), b"1\n2\n")
+
+    def test_a_restore_within_an_attempt_goes_back_too(self):
+        for kind in KINDS:
+            with self.subTest(kind):
+                self.succeeds(self.model(
+                    f"open={kind}:{kind} register run_to=150 restore run_to=200", ""))
+                self.assertEqual(self.read(kind), series(200))
+        self.assertFalse((self.folder / ".landfall").exists())
+
+    def test_a_later_run_appends(self):
+        for times in 1, 2:
+            self.gives("restore open=a:out register run_to=50 flush kill#0", series(50) * times)
+
+    def test_a_stream_may_keep_and_restore_its_format(self):
+        self.gives("restore open=ofstream:out register keep_format run_to=150 kill#0", series(150))
+
+
+class Losses(OutputTest):
+    def test_an_earlier_failed_write_ends_the_attempt_before_the_checkpoint(self):
+        for kind in "ofstream", "a":
+            with self.subTest(kind):
+                self.gives(f"restore open={kind}:{kind} register run_to=100 fill_disk#0 "
+                           "run_to=150 flush free_disk run_to=200", series(200), kind)
+                self.assertRegex(self.started[-1].text, f"from step 100: .*cannot flush .*/{kind}")
+
+    def test_a_write_that_failed_before_the_file_was_registered_counts(self):
+        job = self.model("restore open=ofstream:out fill_disk put=1 flush free_disk register save")
+        self.fails(job, "cannot flush", "an earlier write has failed")
+
+    def test_one_that_failed_after_the_last_checkpoint_fails_the_job(self):
+        job = self.model("open=a:out register save fill_disk put=1 flush free_disk", WITH_FOLDER)
+        self.assertNotEqual(job.finish(), 0)
+        self.assertRegex(job.text, "cannot flush .*/out: an earlier write has failed")
+
+    def test_a_file_that_a_restart_has_erased_fails_the_run(self):
+        self.is_refused("restore open=w:out register run_to=150 kill", "finds 0 bytes in",
+                        f"out, which had {len(series(100))}", restarts=1)
+
+    def test_a_spare_that_lacks_the_file_fails_the_run(self):
+        job = self.launch("--max-restarts 2", "sh", "-c", "mkdir $LANDFALL_RESTARTS; "
+                          "cd $LANDFALL_RESTARTS; exec env LANDFALL_JOB=sea "
+                          f"{RANK} restore open=a:out register run_to=150 kill")
+        self.fails(job, "finds 0 bytes in", "1/out")
+
+
+class Refusals(OutputTest):
+    def test_name_the_file_and_the_line_on_all_ranks(self):
+        text = self.is_refused("open=ofstream:out@1 save", "rank 1 has", "/out open for writing",
+                               "`job.register_output(stream);`", '`job.waive_output("out");`',
+                               options="--nodes 2 --max-restarts 2")
+        self.assertEqual(text.count("\nerror: checkpoint: rank 1 has"), 2, text)
+
+    def test_speak_c_to_c(self):
+        job = self.launch("--max-restarts 1", BIN / "series_rank", "forget")
+        self.fails(job, "`lf_register_output(job, stream);`", '`lf_waive_output(job, "series");`')
+
+    def test_hold_with_only_a_folder(self):
+        job = self.model("open=fd:out save", WITH_FOLDER)
+        self.assertNotEqual(job.finish(), 0)
+        self.assertIn("/out open for writing", job.text)
+
+    def test_hold_for_what_a_registration_does_not_cover(self):
+        for steps in ("open=ofstream:out register close open=ofstream:out",
+                      "open=ofstream:out register=out", "open=a:old register rename=out"):
+            with self.subTest(steps):
+                self.is_refused(steps + " save", "/out open for writing")
+
+    def test_hold_for_a_file_of_two_ranks(self):
+        self.is_refused("restore open=a:out register barrier save", "/out, and so has rank",
+                        options="--nodes 2 --max-restarts 2")
+
+    def test_spare_a_job_that_cannot_return(self):
+        self.succeeds(self.model("open=a:out save", ""))
+
+    def test_spare_what_is_waived_closed_or_shared_uncut(self):
+        (self.folder / "logs").mkdir()
+        for steps in ("waive=out open=a:out", "open=a:logs/out waive=logs/", "open=uncut:out register",
+                      "open=ofstream:out{} register close", "open=hook:out{} register close"):
+            with self.subTest(steps):
+                self.succeeds(self.model(f"restore {steps} save save", "--nodes 2 --max-restarts 1"))
+
+    def test_spare_what_is_not_the_programs(self):
+        self.succeeds(self.launch(f"{WITH_FOLDER} --ranks-per-node 2 --timeline steps.json", "sh",
+                                  "-c", f"exec 9> lock; exec {RANK} no_output save"))
+
+
+class Folders(OutputTest):
+    MODEL = "restore open=ofstream:out register"
+
+    def stop_at(self, step):
+        self.fails(self.model(f"{self.MODEL} run_to={step} flush wait_for_disk kill", WITH_FOLDER))
+
+    def resume(self):
+        text = self.succeeds(self.model(f"{self.MODEL} run_to=200", WITH_FOLDER))
+        self.assertEqual(self.read(), series(200))
+        return text
+
+    def test_a_resumed_run_cuts_back(self):
+        self.stop_at(150)
+        self.resume()
+        self.assertEqual(list(self.folder.glob("*.cut-*")), [])
+
+    def test_so_it_does_in_a_copy_of_its_working_folder(self):
+        self.stop_at(150)
+        copy = self.folder / "copy"
+        shutil.copytree(self.folder, copy, ignore=shutil.ignore_patterns("copy"))
+        first, self.folder = self.folder, copy
+        self.resume()
+        self.assertEqual((first / "out").read_text(), series(150))
+
+    def test_one_that_had_no_checkpoint_begins_its_file_afresh_and_loses_nothing(self):
+        self.stop_at(50)
+        self.assertIn("are moved to", self.resume())
+        self.assertEqual(self.read("out.cut-1"), series(50))
+
+    def test_what_another_run_has_appended_is_set_aside(self):
+        self.stop_at(100)
+        self.succeeds(self.model("restore open=a:out register put=other"))
+        self.resume()
+        self.assertEqual(self.read("out.cut-1"), "other\n")
+
+
+class PowerCuts(OutputTest):
+    """The power cut is a copy of a mounted image."""
+
+    def test_leave_what_was_registered_or_closed_before_a_checkpoint_on_disk(self):
+        script = f"""
+            truncate -s 32M before.img && mkfs.ext4 -q before.img && mkdir disk &&
+              mount -n -o loop before.img disk || exit 77
+            line() {{ cd disk; exec {LANDFALL} run --nodes 2 {WITH_FOLDER} -- {RANK} restore "$@"; }}
+            (line open=a:closed{{}} put=whole open=ofstream:out{{}} register run_to=100 \\
+              open=a:late{{}} put=whole close save wait_for_disk touch=../paused await=never) &
+            until [ -e paused ]; do sleep 0.1; done
+            cp before.img after.img; kill -INT $!; wait
+            umount -n disk && mount -n -o loop after.img disk && mkdir seen && cp disk/[cl]* seen
+            (line open=ofstream:out{{}} register put=101 run_to=200) && cp disk/out? seen"""
+        if os.geteuid() != 0:
+            self.cannot_run("only root can mount an image")
+        job = self.start("unshare", "--mount", "bash", "-mc", script)
+        if job.finish() == 77:
+            self.cannot_run("no loop device: " + job.text)
+        self.succeeds(job)
+        for rank in range(2):
+            self.assertEqual(self.read(f"seen/out{rank}"), series(200))
+            for name in "closed", "late":
+                self.assertEqual(self.read(f"seen/{name}{rank}"), "whole\n")
+
+
+class Replacements(OutputTest):
+    """A machine is paused, and a spare takes its place. Its rank then wakes before its launcher."""
+
+    def outlives(self, before, after):
+        steps = f"restore {before} touch=paused@0#0 await=wake@0#0 {after} touch=woke@0#0 barrier"
+        jobs = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 1", "env",
+                                 f"LANDFALL_MACHINE={node}", RANK, *steps.split(),
+                                 "touch=written@0", "await=end", "run_to=200") for node in range(3)]
+        wait_for((self.folder / "paused").exists, "the first attempt")
+        old = [pid for pid in self.processes()
+               if environment_of(pid).get("LAUNCH_LOG") == str(jobs[0].log)]
+        rank, = self.processes("output_rank", machine=0)
+        for pid in old:
+            os.kill(pid, signal.SIGSTOP)
+        wait_for((self.folder / "written").exists, "the next attempt")
+        (self.folder / "wake").touch()
+        os.kill(rank, signal.SIGCONT)
+        wait_for(lambda: (self.folder / "woke").exists() or rank not in self.processes(), "the rank")
+        (self.folder / "end").touch()
+        for job in jobs[1:]:
+            self.succeeds(job)
+        for pid in set(old) & set(self.processes()):
+            os.kill(pid, signal.SIGKILL)
+        self.await_end_of_all()
+        self.assertEqual(self.read("out0"), series(200))
+
+    def test_it_cannot_write_through_what_it_has_open(self):
+        self.outlives("open=fd:out{} register run_to=150", "put=stale@0#0")
+        self.assertTrue((self.folder / "woke").exists())
+        self.assertEqual((self.folder / "out0").stat().st_mode & 0o777, 0o640)
+
+    def test_nor_before_the_first_checkpoint(self):
+        self.outlives("open=fd:out{} register run_to=50", "put=stale@0#0")
+        self.assertTrue((self.folder / "woke").exists())
+
+    def test_nor_by_registering_the_file_late(self):
+        self.outlives("open=fd:out{}@1 register@1 barrier",
+                      "open=fd:out0@0 register@0 put=stale@0#0 run_to=50")
+
+
+if __name__ == "__main__":
+    main()
