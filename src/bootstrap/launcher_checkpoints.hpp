@@ -37,7 +37,7 @@ struct HeldPiece {
 
 /// Fields: kind, rank.
 inline constexpr const char* kJobFormsRequest = "job forms";
-/// Fields: kind, rank, job, a hash of all ranks' command lines.
+/// Fields: kind, rank, job.
 inline constexpr const char* kJobJoinedRequest = "job joined";
 /// Fields: kind, rank, job.
 inline constexpr const char* kJobLeftRequest = "job left";
@@ -47,15 +47,19 @@ inline constexpr const char* kShortageRequest = "shortage";
 /// Fields: kind, rank, the --checkpoint-dir that its Job uses, the Job's name, and a hash of how it
 /// found that folder, or 0.
 inline constexpr const char* kFolderRequest = "folder";
-/// Fields: kind, rank, why it may not use --checkpoint-dir. No restart would change that.
-inline constexpr const char* kFolderRefusedRequest = "folder refused";
+/// Fields: kind, rank, why it may not checkpoint or restore. No restart would change that.
+inline constexpr const char* kRefusedRequest = "refused";
+/// Fields: kind, rank. A socket is attached, for 1 if the launcher has started the very process
+/// that asks, or else 0.
+inline constexpr const char* kOwnCommandRequest = "own command";
 
 /// What rank 0 may have read of its input, in the launcher's terms. Other ranks are given zeroes.
 /// It goes with each checkpoint, since the launchers' own news of it may be lost.
 using InputMark = std::array<std::uint64_t, 2>;
 
-/// Fields: kind, rank, job, its name. Before a Job's first checkpoint. A socket is attached, for
-/// kHeldAnswer, or for kRefusalAnswer if another Job has the name.
+/// Fields: kind, rank, job, its name, and hashes of its programs and command lines. Before a Job's
+/// first checkpoint. A socket is attached, for kHeldAnswer, or for kRefusalAnswer if another Job
+/// has the name.
 inline constexpr const char* kClaimRequest = "claim";
 /// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored, an
 /// InputMark, the launchers' numbers for the run, the attempt and this launcher, and 1 if the job
@@ -64,7 +68,7 @@ inline constexpr const char* kClaimRequest = "claim";
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
-/// Fields: kind, rank, job, sequence, step, the rank's surroundings, an InputMark, and 1 if it
+/// Fields: kind, rank, job, sequence, step, an InputMark, and 1 if it
 /// is a copy of what kFetchRequest gave, or else 0. The pieces since the last one are all that the
 /// rank holds. A socket is attached, for kHeldAnswer.
 inline constexpr const char* kStoredRequest = "stored";
@@ -73,7 +77,7 @@ inline constexpr const char* kStoredRequest = "stored";
 inline constexpr const char* kConfirmedRequest = "confirmed";
 /// Fields: kind, rank. That checkpoint is confirmed, and the rank stops until it is killed.
 inline constexpr const char* kMovingRequest = "moving";
-/// Fields: kind, rank, job or nothing, its name, the rank's surroundings. A socket is attached, on
+/// Fields: kind, rank, job or nothing, and the rest of a kClaimRequest. A socket is attached, on
 /// which the launcher answers with one of the last four below.
 inline constexpr const char* kFetchRequest = "fetch";
 

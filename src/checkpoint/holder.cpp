@@ -40,24 +40,38 @@ Holder::Holder(Job& job, const Registration& registration)
         "only some of the ranks have LANDFALL_CHECKPOINT_DIR: give it to all, as with `mpirun -x`");
   }
   if (range[4] != 0) throw Error(Code::invalid_argument, kEmptyCheckpointDir);
-  if (range[0] == ~range[1]) {
-    if (registration.name().empty()) require_name();
-    return;
+  if (range[0] != ~range[1]) {
+    throw Error(
+        Code::mismatch,
+        fmt::format("the ranks disagree on the job's name, which is '{}' here: give set_name "
+                    "the same on all",
+                    registration.name()));
   }
-  throw Error(Code::mismatch,
-              fmt::format("the ranks disagree on the job's name, which is '{}' here: give set_name "
-                          "the same on all",
-                          registration.name()));
+  if (registration.name().empty()) require_name();
 }
 
 void Holder::require_name() const {
   const std::string& folder = registration_.checkpoint_dir();
-  if (folder.empty()) return;
-  const std::string reason = fmt::format(
-      "is in a job without a name, which a checkpoint folder needs. Add `--job NAME` to `landfall "
-      "run`, or give each job its own, as in: LANDFALL_JOB=NAME ./model. If an earlier release has "
-      "stored this run, first run `landfall checkpoints {} --resume-as NAME`",
-      quote_for_shell(folder));
+  std::string reason;
+  if (!folder.empty()) {
+    reason = fmt::format(
+        "is in a job without a name, which a checkpoint folder needs. Add `--job NAME` to "
+        "`landfall "
+        "run`, or give each job its own, as in: LANDFALL_JOB=NAME ./model. If an earlier release "
+        "has "
+        "stored this run, first run `landfall checkpoints {} --resume-as NAME`",
+        quote_for_shell(folder));
+  } else {
+    if (socket_ < 0) return;
+    const bool is_own = unpack(receive(ask(kOwnCommandRequest, {})).bytes).at(0) == "1";
+    if (job_.world().allreduce(is_own ? 1 : 0, Reduction::min) != 0) return;
+    reason =
+        "is in a job without a name, which --max-restarts needs where a script or wrapper starts "
+        "the "
+        "program. Add `--job NAME` to `landfall run`, or if it runs several jobs, give each its "
+        "own, "
+        "as in: LANDFALL_JOB=member$i ./model";
+  }
   note_refusal(reason);
   throw Error(Code::mismatch, fmt::format("rank {} {}", job_.rank(), reason));
 }
@@ -126,8 +140,7 @@ void Holder::claim() {
     note_refusal(reason);
     throw Error(Code::mismatch, reason);
   }
-  const Fields answer =
-      unpack(receive(ask(kClaimRequest, {registration_.job(), registration_.name()})).bytes);
+  const Fields answer = unpack(receive(ask(kClaimRequest, registration_.introduction())).bytes);
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
   has_claimed_ = true;
 }
@@ -156,9 +169,8 @@ void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) con
   pack_by_file(checkpoint.pieces,
                [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
   receive(ask(kStoredRequest, {registration_.job(), std::to_string(progress.sequence),
-                               std::to_string(checkpoint.step), registration_.surroundings(),
-                               std::to_string(progress.input[0]), std::to_string(progress.input[1]),
-                               checkpoint.is_base ? "1" : "0"}));
+                               std::to_string(checkpoint.step), std::to_string(progress.input[0]),
+                               std::to_string(progress.input[1]), checkpoint.is_base ? "1" : "0"}));
 }
 
 void Holder::confirm(std::uint64_t sequence) const {
@@ -179,8 +191,7 @@ void Holder::stop_to_move() const {
 
 std::optional<Offer> Holder::fetch() {
   if (!holds_) return std::nullopt;
-  const Fd answers =
-      ask(kFetchRequest, {registration_.job(), registration_.name(), registration_.surroundings()});
+  const Fd answers = ask(kFetchRequest, registration_.introduction());
   const Fields answer = unpack(receive(answers).bytes);
   has_lost_checkpoint_ = answer.at(0) == kLostAnswer;
   if (answer.at(0) == kNothingAnswer || has_lost_checkpoint_) return std::nullopt;

@@ -50,7 +50,7 @@ class Holder {
   void claim();
   AttemptProgress progress() const;
   LauncherNumbers numbers() const;
-  void note_refusal(const std::string& reason) const { tell(kFolderRefusedRequest, {reason}); }
+  void note_refusal(const std::string& reason) const { tell(kRefusedRequest, {reason}); }
   /// The Job uses its --checkpoint-dir. `view` is as in disk::Tenancy.
   void note_folder(std::uint64_t view) const;
   /// Returns once the launcher holds the pieces.

@@ -13,8 +13,9 @@ namespace landfall {
 /// whose checkpoint it holds. That is apart from the Bootstrap, which may be the program's own.
 class Registration {
  public:
-  /// Summed over the ranks: a hash of their command lines, and a number for this Job alone.
-  using Shares = std::array<std::uint64_t, 2>;
+  /// Summed over the ranks: a hash of their command lines, a number for this Job alone, and a hash
+  /// of their programs' names.
+  using Shares = std::array<std::uint64_t, 3>;
 
   /// Before the Job forms.
   explicit Registration(const Bootstrap& bootstrap);
@@ -35,8 +36,8 @@ class Registration {
   /// What the Job's checkpoints belong to. Empty unless the user has given one.
   const std::string& name() const { return name_; }
   void set_name(std::string name) { name_ = std::move(name); }
-  /// What members of an ensemble often differ in, packed: the program, the folder, any input file.
-  const std::string& surroundings() const { return surroundings_; }
+  /// The fields of a kClaimRequest.
+  Fields introduction() const;
 
   /// Whether `landfall run` has started this rank.
   bool has_launcher() const { return socket_ >= 0; }
@@ -64,7 +65,7 @@ class Registration {
   std::uint64_t command_ = 0;
   std::string job_;
   std::string name_;
-  std::string surroundings_;
+  std::uint64_t programs_ = 0;
   std::uint64_t id_ = 0;
   std::string checkpoint_dir_;
   disk::Identity identity_;

@@ -118,8 +118,9 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     // A Job that was cut short keeps its checkpoint, as one that has failed does.
     const bool is_cut_short = request.front() == kJobLeftRequest && outcome_.was_a_job_cut_short();
     if (checkpoints_ != nullptr && has_all_ranks && !is_cut_short)
-      checkpoints_->serve(rank, request, {});
-  } else if (checkpoints_ == nullptr || !checkpoints_->serve(rank, request, std::move(attached))) {
+      checkpoints_->serve(rank, request, sender, {});
+  } else if (checkpoints_ == nullptr ||
+             !checkpoints_->serve(rank, request, sender, std::move(attached))) {
     throw Error(Code::startup,
                 fmt::format("it is unknown to version {} of Landfall", own_version()));
   }
@@ -130,7 +131,7 @@ bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
     if (!outcome_.is_in_a_job(rank)) note_process(rank, sender);  // Not a helper's process.
     outcome_.programs().note_job(sender, rank);
     outcome_.note_gather(rank);
-  } else if (is_message(request, kJobJoinedRequest, 3)) {
+  } else if (is_message(request, kJobJoinedRequest, 2)) {
     outcome_.note_join(rank, Outcome::Witness::job);
     have_halted_.erase(rank);
     if (request[2].empty()) outcome_.note_partial_job(rank, false);

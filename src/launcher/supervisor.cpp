@@ -273,6 +273,7 @@ void Supervisor::start_ranks(const std::string& route, const std::string& tag) {
     spawned_ = spawner_.start_ranks(launch_, inheritance);
     for (const pid_t pid : spawned_.pids) {
       outcome_.note_start(rank);
+      if (checkpoints_ != nullptr) checkpoints_->note_start(rank, pid);
       running_[pid] = {rank++};
     }
   } catch (const Error& error) {
@@ -372,19 +373,9 @@ void Supervisor::reap(Time now) {
     const Rank& rank = ended.mapped();
     if (!rank.told_to_end && status == 0) outcome_.programs().note_success(pid);
     if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
-    note_last_job(pid, rank, !rank.told_to_end && status == 0);
     gather_.close(outcome_.describe_exit(rank.number, status), launch_.layout.node_of(rank.number));
     follow_orphan(rank);
   }
-}
-
-void Supervisor::note_last_job(pid_t pid, const Rank& rank, bool has_succeeded) {
-  // No script can have gone on from a program that was the rank itself, or had yet to finalize.
-  const bool had_no_sequel =
-      has_succeeded ||
-      (pid == gather_.joined_process(rank.number) && outcome_.has_left(rank.number)) ||
-      outcome_.has_left_within_mpi(rank.number);
-  if (had_no_sequel && checkpoints_ != nullptr) checkpoints_->note_end();
 }
 
 void Supervisor::follow_orphan(const Rank& rank) {
@@ -539,10 +530,8 @@ void Supervisor::end_stragglers(Time now) {
     if (kill) killed.push_back(pid);
   }
   // A rank that is stuck in the kernel is never reaped. It goes the way of other leftovers.
-  for (const pid_t pid : killed) {
-    note_last_job(pid, running_.at(pid), false);
+  for (const pid_t pid : killed)
     gather_.close(outcome_.describe_exit(running_.extract(pid).mapped().number, SIGKILL));
-  }
   next_sweep_ = std::min(now + kSweepInterval, end_of_mpi_ > now ? end_of_mpi_ : kNever);
 }
 

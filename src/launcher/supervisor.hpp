@@ -94,8 +94,6 @@ class Supervisor {
   void fail_to_start(const Error& error);
   void pass_on(const ReceivedSignal& signal) const;
   void reap(Time now);
-  /// The rank has ended. If no Job was to follow its last, that one may have its checkpoint back.
-  void note_last_job(pid_t pid, const Rank& rank, bool has_succeeded);
   /// A program that has outlived its wrapper is still the rank, and keeps its grace.
   void follow_orphan(const Rank& rank);
   bool is_held(pid_t pid, Rank& rank, const ProcessTable& table) const;

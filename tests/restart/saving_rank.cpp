@@ -393,6 +393,10 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     job.set_name(value);
   } else if (action == "helper" || action == "named_helper") {
     run_helper(action == "named_helper" ? action + value : "", value);
+  } else if (action == "doomed_helper") {
+    landfall::Job helper;
+    helper.world().barrier();
+    std::raise(SIGKILL);
   } else if (action == "meet_old_rank") {
     const landfall::Job mixed(std::make_unique<OldPeer>());
   } else if (action == "leave") {

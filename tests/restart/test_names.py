@@ -27,20 +27,11 @@ class ScriptTest(LaunchTest):
             for answer, wanted in zip(found, expected):
                 self.assertIn(wanted, answer, text)
 
-    def run_program_from_path(self, second, first=None, name=""):
-        """The command line is the same in both attempts."""
-        for attempt, content in enumerate((first or Path(SAVER).read_bytes(), second)):
-            program = self.folder / str(attempt) / "model"
-            program.parent.mkdir()
-            program.write_bytes(content)
-            program.chmod(0o755)
-        return self.run_script(f"PATH=$PWD/$LANDFALL_RESTARTS; LANDFALL_JOB={name} "
-                               "model restore save=1#0 raise=9@0#0", options="--max-restarts 1")
-
-    def other_program(self):
-        other = bytearray(Path(SAVER).read_bytes())
-        other[other.index(b"\3\0\0\0GNU\0") + 8] ^= 1  # Its build ID.
-        return other
+    def run_other_program(self, name):
+        for attempt in (0, 1):
+            (self.folder / f"model{attempt}").symlink_to(SAVER)
+        return self.run_script(f"exec env LANDFALL_JOB={name} ./model$LANDFALL_RESTARTS "
+                               f"restore#1 save=1#0 {KILL}")
 
 
 def members(command, skip="[ -e done$m.$LANDFALL_RANK ]"):
@@ -54,7 +45,7 @@ class Ensembles(ScriptTest):
 
     def test_the_manuals_script_outlives_a_kill_between_any_two_commands(self):
         manual = (Path(__file__).parents[2] / "docs/checkpoints.md").read_text()
-        lines = re.search(r"(?s)```sh\n(for m in .*?)```", manual)[1].splitlines()
+        lines = re.search(r"```sh\n(for m in [^`]*LANDFALL_JOB=member[^`]*)```", manual)[1].splitlines()
         model = self.folder / "model"
         model.write_text(f"#!/bin/sh\n{SAVER} exit_on_error restore say=member$1 save=$1 "
                          f"$([ $1 = 2 ] && echo $FAULT) && echo $1 > result.$1.$LANDFALL_RANK")
@@ -130,41 +121,39 @@ class Ensembles(ScriptTest):
         self.assert_answers(self.run_script(script), "7 whole")
 
     def test_but_not_with_another_program(self):
-        self.assertIn("another program made it",
-                      self.run_program_from_path(self.other_program(), name="sea"))
+        self.assert_answers(self.run_other_program("sea"), "another program made it")
 
     def test_a_job_with_a_name_and_one_without_are_apart(self):
         for first, second in (("a", ""), ("", "a")):
             with self.subTest(first):
                 script = (f"[ $LANDFALL_RESTARTS = 0 ] && name={first} || name={second}; "
-                          f"LANDFALL_JOB=$name {SAVER} restore#1 save=7#0 {KILL}")
+                          f"LANDFALL_JOB=$name exec {SAVER} restore#1 save=7#0 {KILL}")
                 self.assert_answers(self.run_script(script), "nothing")
 
 
 class Misuse(ScriptTest):
-    def test_an_ensemble_without_names_or_with_one_fails_also_after_a_restart(self):
-        # Rank 1 is killed after the error. After that restart, member 2 is the first to ask.
-        for name, cause in (("", "without a name"), ("sea", "as 'sea'")):
-            with self.subTest(cause):
-                job = self.launch_script(
-                    f"mkdir -p run{name}; cd run{name}; " +
-                    members(f"LANDFALL_JOB={name} {SAVER} exit_on_error#1 restore save=1 "
-                            f"$([ $m = 2 ] && echo {KILL})"))
-                self.fails(job, "exited with status 1")
-                self.assertRegex(job.text, f"second job that checkpoints {cause}.*"
-                                 + re.escape(ADVICE))
-                self.assertIn("step 1: two jobs have checkpointed under one name", job.text)
-                self.assertEqual(job.text.count("saved"), 2, job.text)
-                self.assertNotIn("whole", job.text)
+    job_name = "sea"
 
-    def test_a_finished_member_passes_nothing_to_one_of_its_name_that_differs(self):
-        for change, cause in (("set say=$m", "another command line"),
-                              ("mkdir -p $m; cd $m", "another folder"),
-                              ("touch input$m; exec < input$m", "input file")):
-            with self.subTest(change):
-                script = (f"export LANDFALL_JOB=sea; m=$LANDFALL_RESTARTS; {change}; "
-                          f'{SAVER} "$@" restore#1 save=1#0 && {SAVER} {KILL}')
-                self.assert_answers(self.run_script(script), cause)
+    def test_an_ensemble_with_one_name_fails_also_after_a_restart(self):
+        # Rank 1 is killed after the error. After that restart, member 2 is the first to ask.
+        job = self.launch_script(
+            members(f"{SAVER} exit_on_error#1 restore save=1 $([ $m = 2 ] && echo {KILL})"))
+        self.fails(job, "exited with status 1")
+        self.assertRegex(job.text, "second job that checkpoints as 'sea'.*" + re.escape(ADVICE))
+        self.assertIn("step 1: two jobs have checkpointed under one name", job.text)
+        self.assertEqual(job.text.count("saved"), 2, job.text)
+        self.assertNotIn("whole", job.text)
+
+    def test_so_does_one_with_a_folder_and_no_restarts_unless_its_jobs_are_shifts(self):
+        line = f"{SAVER} exit_on_error restore save=1"
+        job = self.launch_script(f"{line} unfinished && {line} && {line}",
+                                 "--nodes 2 --checkpoint-dir saved")
+        self.fails(job, "exited with status 1")
+        self.assert_answers(job.text, "nothing", "1 whole", ADVICE)
+
+    def test_a_finished_member_passes_nothing_to_one_of_its_name_with_other_arguments(self):
+        script = f"{SAVER} say=$LANDFALL_RESTARTS restore#1 save=1#0 && {SAVER} {KILL}"
+        self.assert_answers(self.run_script(script), "another command line")
 
     def test_a_program_that_gives_up_on_a_refusal_is_not_restarted(self):
         for ending in ("exit_on_error restore save=1", "save=1 abort=refused@1 barrier"):
@@ -191,7 +180,8 @@ class Misuse(ScriptTest):
         self.assert_answers("".join(self.succeeds(job) for job in jobs), "second job", "7 whole")
 
     def test_jobs_that_cannot_restart_need_no_names(self):
-        text = self.run_script(members(f"{SAVER} restore save=$m"), options="--nodes 2")
+        text = self.run_script(members(f"LANDFALL_JOB= {SAVER} restore save=$m"),
+                               options="--nodes 2")
         self.assert_answers(text, "nothing", "nothing", "nothing")
 
     def test_ranks_of_different_jobs_do_not_join(self):
@@ -228,108 +218,78 @@ class Misuse(ScriptTest):
 
 
 class Unnamed(ScriptTest):
-    """The first member's fault comes before a second could show that names are missing."""
+    """Only the launcher's own command may do without a name."""
 
-    def test_a_member_after_a_skipped_one_is_known_by_its_arguments_folder_or_input(self):
-        for number, (change, cause) in enumerate((
-                ("set say=$m", "another command line"), ("mkdir -p $m; cd $m", "another folder"),
-                ("touch input$m; exec < input$m", "input file"))):
-            with self.subTest(change):
-                job = self.launch_script(f"mkdir -p run{number}; cd run{number}; " + members(
-                    f'({change}; {SAVER} "$@" exit_on_error restore save=1 {KILL})',
-                    "[ $m$LANDFALL_RESTARTS = 11 ]"))
-                self.fails(job, "exited with status 1")
-                self.assert_answers(job.text, "nothing", cause)
-                self.assertIn(ADVICE, job.text)
+    def assert_lacks_name(self, job, ranks):
+        self.fails(job, "no restart can cure", "Add `--job NAME`", ADVICE)
+        self.assertEqual(job.text.count(": mismatch: "), ranks, job.text)
+        self.assertNotRegex(job.text, "restart 1 of|saved|restored")
 
-    def test_or_by_its_program(self):
-        self.assertIn("another program made it", self.run_program_from_path(self.other_program()))
+    def test_that_gets_its_checkpoint_also_after_exec_and_in_another_folder(self):
+        steps = f"restore#1 save=7#0 {KILL}"
+        job = self.launch("--nodes 2 --max-restarts 1", SAVER, *steps.split())
+        self.assert_answers(self.succeeds(job), "7 whole")
+        script = f"mkdir -p $LANDFALL_RESTARTS; cd $LANDFALL_RESTARTS; exec env {SAVER} {steps}"
+        self.assert_answers(self.run_script(script), "7 whole")
 
-    def run_without_build_ids(self, word):
-        first = Path(SAVER).read_bytes().replace(b"\3\0\0\0GNU\0", b"\0\0\0\0GNU\0")
-        return self.run_program_from_path(first.replace(b"resize_as_saved", word), first)
+    def test_but_not_with_other_arguments(self):
+        script = f"exec {SAVER} say=$LANDFALL_RESTARTS restore#1 save=7#0 {KILL}"
+        self.assert_answers(self.run_script(script), "another command line")
 
-    def test_even_if_that_has_no_build_id(self):
-        self.assertIn("another program made it", self.run_without_build_ids(b"resize_as_SAVED"))
+    def test_or_as_another_program(self):
+        self.assert_answers(self.run_other_program(""), "another program made it")
 
-    def test_a_copy_without_a_build_id_is_the_same_program(self):
-        self.assertIn("restored 1 whole", self.run_without_build_ids(b"resize_as_saved"))
+    def test_a_member_of_a_script_is_refused_before_it_can_leave_the_next_a_checkpoint(self):
+        # The members differ only in a variable, and the script skips one that has begun.
+        skip = "{ [ -e began$m.$LANDFALL_RANK ] || ! touch began$m.$LANDFALL_RANK; }"
+        for number, call in enumerate(("restore", "save=1", "resize_as_saved")):
+            with self.subTest(call):
+                script = members(f"MEMBER=$m {SAVER} exit_on_error {call} save=1 {KILL}", skip)
+                self.assert_lacks_name(self.launch_script(f"mkdir -p {number}; cd {number}; "
+                                                          + script), 2)
 
-    def test_a_job_keeps_its_checkpoint_if_its_program_is_copied_anew(self):
-        self.assertIn("restored 1 whole", self.run_program_from_path(Path(SAVER).read_bytes()))
+    def test_all_ranks_are_refused_if_one_has_a_wrapper(self):
+        script = (f"set -- {SAVER} exit_on_error restore; "
+                  '[ $LANDFALL_RANK = 2 ] || exec "$@"; "$@"; exit')
+        self.assert_lacks_name(self.launch_script(script, "--nodes 3 --max-restarts 3"), 3)
 
-    def test_a_job_keeps_its_checkpoint_if_its_folder_or_input_is_renamed_or_made_anew(self):
-        for number, change in enumerate(("mv $PWD $PWD.old", "mv input input~",
-                                         "cp input new; mv new input; exec < input")):
-            with self.subTest(change):
-                folder = self.folder / f"run{number}"
-                folder.mkdir()
-                (folder / "input").touch()
-                script = (f"[ $LANDFALL_RESTARTS = 1 ] && {{ {change}; }}; "
-                          f"{SAVER} restore save=1#0 raise=9@0#0")
-                job = self.start("sh", "-c", f'cd {folder}; exec "$@" < input', "sh", LANDFALL,
-                                 "run", "--max-restarts", 1, "sh", "-c", script)
-                self.assertIn("restored 1 whole", self.succeeds(job))
+    def test_either_advice_helps(self):
+        steps = f"restore#1 save=7#0 {KILL}; exit"
+        for option, first in (("--job sea", ""), ("", "name=sea")):
+            text = self.run_script(f"{SAVER} {first} {steps}",
+                                   options=f"--nodes 2 --max-restarts 1 {option}")
+            self.assert_answers(text, "7 whole")
 
-    def test_a_finished_member_passes_nothing_on_wherever_the_fault_comes(self):
-        for where, fault in (("before the next", "[ $LANDFALL_RANK = 1 ] && exit 1"),
-                             ("in a plot", f"{{ {SAVER} {KILL} || exit; }}"),
-                             ("in the next", "touch first")):
-            with self.subTest(where):
-                script = (f"set -- {SAVER} restore#1 raise_if_file=first@1#0 barrier save=1#0; "
-                          f'[ $LANDFALL_RESTARTS = 0 ] && "$@" && {fault}; "$@"')
-                self.assert_answers(self.run_script(script), "step 1: its job has finished")
+    def test_a_job_that_makes_no_checkpoint_call_needs_none(self):
+        self.assertIn("restart 1 of 1", self.run_script(f"{SAVER} {KILL}; exit"))
 
-    def test_nor_does_one_that_finishes_without_restoring(self):
-        script = (f"set -- {SAVER} restore#2 save=1#0 barrier raise=9@1#0 raise_if_file=first@1#1 "
-                  'barrier; [ -e first ] || { "$@" && touch first || exit; }; "$@"')
-        self.assert_answers(self.run_script(script, options="--nodes 2 --max-restarts 2"),
-                            "step 1: its job has finished")
+    def test_a_second_job_of_that_command_is_refused_once_the_first_has_restored(self):
+        text = self.run_script(f"exec {SAVER} restore helper=3")
+        self.assert_answers(text, "nothing", "second job that checkpoints without a name")
 
-    def test_a_refused_checkpoint_does_not_pass_to_the_next_member(self):
-        # Member 1 ends before its first checkpoint, so member 3 comes in member 2's turn.
-        script = (f"set -- {SAVER} restore#1 save_if_file=two#0 barrier raise_if_file=two@1#0 "
-                  "barrier; for m in 1 2 3; do "
-                  '[ $m = 2 ] && touch two; [ $m$LANDFALL_RESTARTS = 11 ] || "$@" || exit; done')
-        self.assert_answers(self.run_script(script), *["the same command line may have"] * 2)
+    def test_a_finished_job_passes_nothing_on_once_the_next_has_joined(self):
+        text = self.run_script(f"exec {SAVER} restore#1 save=1#0 leave#0 doomed_helper#0")
+        self.assert_answers(text, "its job had no name")
 
 
 class Owners(ScriptTest):
-    """A single job that checkpoints needs no name, whatever other jobs come and go."""
+    """A job keeps its checkpoint, whatever other jobs come and go."""
 
     def test_a_job_keeps_its_checkpoint_after_a_helper_job(self):
         for helper in ("helper", "named_helper=3"):
             with self.subTest(helper):
-                script = f"{SAVER} restore#1 {helper}#0 save=7#0 {KILL}"
+                script = f"exec {SAVER} restore#1 {helper}#0 save=7#0 {KILL}"
                 self.assert_answers(self.run_script(script), "7 whole")
 
     def test_a_job_does_not_get_its_helpers_checkpoint(self):
-        for helper, answer in (("helper", "mismatch"), ("named_helper", "nothing")):
-            with self.subTest(helper):
-                self.assert_answers(self.run_script(f"{SAVER} restore#1 {helper}=3#0 {KILL}"),
-                                    answer)
-
-    def test_a_job_after_the_restored_one_gets_none_though_its_like_came_before(self):
-        tidy = f"{SAVER} restore#1"
-        script = (f"[ $LANDFALL_RESTARTS = 0 ] && {tidy}; "
-                  f"{SAVER} restore#1 save=7#0 {KILL} && {tidy}")
-        self.assert_answers(self.run_script(script), "7 whole", "nothing")
-
-    def test_a_job_before_it_is_refused_and_takes_nothing_away(self):
-        script = f"{SAVER} restore#1; {SAVER} restore#1 save=7#0 {KILL}"
-        self.assert_answers(self.run_script(script), "another command line", "7 whole")
+        text = self.run_script(f"exec {SAVER} restore named_helper=3#0 {KILL}")
+        self.assert_answers(text, "nothing", "nothing")
 
     def test_the_last_job_gets_its_checkpoint_if_another_rank_has_reached_the_scripts_end(self):
         # A further Job of rank 1 keeps the launcher from taking the run for finished.
-        script = (f"{SAVER} restore#1 save=7#0 || exit; "
+        script = (f"LANDFALL_JOB=sea {SAVER} restore#1 save=7#0 || exit; "
                   f"[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || {SAVER} say=further")
         self.assert_answers(self.run_script(script), "7 whole")
-
-    def test_but_the_job_that_followed_it_does_not(self):
-        script = (f"set -- {SAVER} restore#1 save_if_file=first#0; touch first; "
-                  '[ $LANDFALL_RESTARTS = 0 ] && "$@"; rm -f first; "$@" || exit; '
-                  f"[ $LANDFALL_RANK$LANDFALL_RESTARTS != 10 ] || {SAVER} say=further")
-        self.assert_answers(self.run_script(script), "its job has finished")
 
 
 if __name__ == "__main__":

@@ -32,9 +32,7 @@ struct Encoder {
     put(numbers.size() * sizeof(std::uint64_t));
     for (const std::uint64_t number : numbers) put(number);
   }
-  // Only as a block's last field.
   void put(const Lineage& lineage) {
-    if (lineage.empty()) return;
     put(lineage.size() * 2 * sizeof(std::uint64_t));
     for (const auto& [number, id] : lineage) {
       put(number);
@@ -139,10 +137,10 @@ DiskError damage(const Path& file, std::string_view what) {
 }
 
 std::vector<std::byte> encode(const Claim& claim) {
-  return wrap(kClaimMagic,
-              block_of(encode(claim.owner), claim.id, claim.run, claim.attempt, claim.host,
-                       claim.boot, claim.superseded, claim.adopted, kUnused,
-                       std::uint64_t{claim.takes_write_lock}, kUnused, kUnused, claim.lineage));
+  return wrap(kClaimMagic, block_of(encode(claim.owner), claim.id, claim.run, claim.attempt,
+                                    claim.host, claim.boot, claim.superseded, claim.adopted,
+                                    kUnused, std::uint64_t{claim.takes_write_lock}, kUnused,
+                                    kUnused, claim.lineage, claim.launch));
 }
 
 std::vector<std::byte> encode(const Record& record) {
@@ -165,6 +163,7 @@ Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
   if (!fields.rest.empty()) fields.get_all(unused, takes_write_lock, unused, unused);
   claim.takes_write_lock = takes_write_lock != 0;
   fields.get(claim.lineage);
+  if (!fields.rest.empty()) fields.get(claim.launch);
   return claim;
 }
 

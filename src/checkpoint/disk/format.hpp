@@ -44,6 +44,8 @@ struct Claim {
   /// Whether its writer locks the lease for writing, which those of 0.5.0 did not.
   bool takes_write_lock = true;
   Lineage lineage{};
+  /// The same for the Jobs of one attempt of a `landfall run`, and 0 under other launchers.
+  std::uint64_t launch = 0;
 
   bool is_adoption() const { return host == kAdoptingHost; }
   /// The same for all attempts of a run, and for all writers that a Job starts.

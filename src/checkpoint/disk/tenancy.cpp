@@ -168,6 +168,13 @@ void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patienc
   }
   if (right == Right::adopt) return;
   if (folder_.has_sealed()) {
+    // One that has stopped may be followed by its next shift.
+    if (claim_.launch != 0 && last.launch == claim_.launch && folder_.has_ended()) {
+      throw Refusal(fmt::format(
+          "{} belongs to an earlier job of this `landfall run`. Give each job its own name: with "
+          "set_name within a program, or as in: LANDFALL_JOB=member$i ./model",
+          folder_.path().string()));
+    }
     check_owner(right, last);
   } else if (right == Right::none && !is_same_run) {
     check_neighbours();

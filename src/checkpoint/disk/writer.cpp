@@ -13,10 +13,12 @@
 #include "base/descriptor_limit.hpp"
 #include "base/engine_exit.hpp"
 #include "base/format.hpp"
+#include "base/hash.hpp"
 #include "base/log.hpp"
 #include "base/version.hpp"
 #include "base/waiting.hpp"
 #include "bootstrap/launcher_ending.hpp"
+#include "bootstrap/launcher_link.hpp"
 #include "checkpoint/disk/desk.hpp"
 #include "checkpoint/disk/owners.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
@@ -40,6 +42,9 @@ Claim describe_machine(std::uint64_t id) {
   ::gethostname(host.data(), host.size() - 1);
   Claim claim{.owner = {}, .id = id, .host = host.data(), .boot = {}};
   std::ifstream("/proc/sys/kernel/random/boot_id") >> claim.boot;
+  // It names the launcher's socket, which each attempt has anew.
+  if (const auto link = environment_value(kLinkVariable))
+    claim.launch = hash_text(claim.boot + *link);
   return claim;
 }
 

@@ -69,11 +69,8 @@ InputMark mark_of(const InputDigest& input) {
 
 InputDigest digest_in(const InputMark& mark) { return {mark[0] / 2, mark[0] % 2 == 1, mark[1]}; }
 
-JobTraits traits_in(const std::string& surroundings) {
-  const Fields fields = unpack(surroundings);
-  if (fields.size() != 3) return {};
-  return {
-      .program = unpack(fields[0]), .folder = unpack(fields[1]), .input_file = unpack(fields[2])};
+Owner owner_in(const Fields& request) {
+  return {request[3], number_in(request[4]), number_in(request[5])};
 }
 
 }  // namespace
@@ -187,15 +184,7 @@ bool CheckpointService::is_freeing() {
   return !freeing_.empty();
 }
 
-void CheckpointService::note_end() {
-  if (ledger_.stored().id != base_.id) ledger_.stored().sequel.has_ended = true;
-}
-
-void CheckpointService::forget_leave() {
-  if (ledger_.stored().id == base_.id) ledger_.stored().sequel.has_left = base_.sequel.has_left;
-}
-
-bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
+bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd attached) {
   Checkpoint& last = ledger_.stored();
   // The kernel drops a descriptor that the receiver has no room for.
   const auto require_attached = [&] {
@@ -203,19 +192,21 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     throw CannotHold(fmt::format("the launcher cannot hold the checkpoint of {}{}",
                                  launch_->layout.name_rank(rank), limit_hint(EMFILE)));
   };
-  if (is_message(request, kJobJoinedRequest, 3)) {
-    ownership_.note_join(number_in(request[2]), number_in(request[3]), last);
+  if (is_message(request, kJobJoinedRequest, 2)) {
+    ownership_.note_join(number_in(request[2]), last);
     refusal_.clear();
   } else if (is_message(request, kJobLeftRequest, 2)) {
-    const bool was_running = !last.sequel.has_left;
-    ownership_.note_leave(number_in(request[2]), last);
-    if (was_running && last.sequel.has_left) {
+    // One rank's word is enough: none has left before all have called for it.
+    if (number_in(request[2]) == last.id.job && !std::exchange(last.sequel.has_left, true)) {
       watch_files(last.origin());
       folder_keeper_.keep();  // A run that has left unfinished may yet restart.
     }
-  } else if (is_message(request, kClaimRequest, 3)) {
+  } else if (is_message(request, kOwnCommandRequest, 1)) {
     require_attached();
-    const auto refusal = ownership_.claim(number_in(request[2]), request[3], last);
+    send_packet(attached.get(), pack({sender == started_[rank] ? "1" : "0"}));
+  } else if (is_message(request, kClaimRequest, 5)) {
+    require_attached();
+    const auto refusal = ownership_.claim(number_in(request[2]), owner_in(request), last);
     if (refusal) {
       refuse(rank, *refusal, attached);
     } else {
@@ -235,11 +226,11 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
     names_with_folders_.insert(request[3]);
     folder_keeper_.note_use({request[2], request[3], run_, ballot_});
     if (const std::uint64_t view = number_in(request[4]); view != 0) folder_view_ = view;
-  } else if (is_message(request, kFolderRefusedRequest, 2)) {
+  } else if (is_message(request, kRefusedRequest, 2)) {
     refusal_ = fmt::format("rank {} {}", rank, request[2]);
   } else if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
-  } else if (is_message(request, kStoredRequest, 8)) {
+  } else if (is_message(request, kStoredRequest, 7)) {
     if (!std::ranges::all_of(arriving_[rank],
                              [](const HeldPiece& held) { return held.file != nullptr; })) {
       attached = Fd();
@@ -255,12 +246,9 @@ bool CheckpointService::serve(int rank, const Fields& request, Fd attached) {
       trim_if([&](const File& file) { return earlier.contains(file); });
       is_making_room_ = true;
     }
-    std::erase_if(surroundings_, [&](const auto& each) {
-      return each.first < id && ledger_.deposits_of(each.first).empty();
-    });
     ownership_.note_confirmation();
     refusal_.clear();
-  } else if (is_message(request, kFetchRequest, 4)) {
+  } else if (is_message(request, kFetchRequest, 5)) {
     require_attached();
     has_been_asked_for_base_ = true;
     jobs_with_checkpoints_.insert(request[2]);
@@ -291,12 +279,11 @@ void CheckpointService::store(int rank, const Fields& request) {
     }
   }
   Checkpoint checkpoint = ownership_.describe(id, number_in(request[4]));
-  if (number_in(request[8]) != 0) checkpoint.copy_of = base_.origin();
+  if (number_in(request[7]) != 0) checkpoint.copy_of = base_.origin();
   checkpoint.has_folder = names_with_folders_.contains(checkpoint.owner.name);
   ledger_.store(rank, checkpoint, std::move(deposit));
-  surroundings_[checkpoint.origin()][rank] = request[5];
   stored_input_ =
-      std::max(stored_input_, digest_in({number_in(request[6]), number_in(request[7])}));
+      std::max(stored_input_, digest_in({number_in(request[5]), number_in(request[6])}));
   jobs_with_checkpoints_.insert(request[2]);
   newest_ = std::max(newest_, id.sequence);
 }
@@ -311,17 +298,14 @@ std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
   return shared;
 }
 
-Ownership::Verdict CheckpointService::judge_fetch(int rank, const Fields& request) {
+Ownership::Verdict CheckpointService::judge_fetch(const Fields& request) {
   if (request[2].empty()) {
     if (!base_.exists()) return {};
     return {.refusal = fmt::format("cannot have the checkpoint of step {}: it is in a job of other "
                                    "ranks than the checkpoint has",
                                    base_.step)};
   }
-  // Only a rank that has stayed on its machine can tell, since paths may differ between machines.
-  const Ownership::Pair ranks{traits_in(surroundings_[base_.origin()][rank]),
-                              traits_in(request[4])};
-  return ownership_.judge(number_in(request[2]), request[3], ranks, ledger_.stored());
+  return ownership_.judge(number_in(request[2]), owner_in(request), ledger_.stored());
 }
 
 void CheckpointService::refuse(int rank, const std::string& refusal, const Fd& socket) {
@@ -330,7 +314,7 @@ void CheckpointService::refuse(int rank, const std::string& refusal, const Fd& s
 }
 
 void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {
-  if (const auto [is_granted, is_lost, refusal] = judge_fetch(rank, request); !is_granted) {
+  if (const auto [is_granted, is_lost, refusal] = judge_fetch(request); !is_granted) {
     if (!refusal.empty()) return refuse(rank, refusal, socket);
     send_packet(socket.get(), pack({is_lost ? kLostAnswer : kNothingAnswer}));
     return;

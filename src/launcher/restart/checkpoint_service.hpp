@@ -48,12 +48,10 @@ class CheckpointService {
   void advance(Time now);
   Time deadline() const;
 
-  /// A rank has ended, and no Job was to follow its last.
-  void note_end();
-  /// A Job that has left without restoring the base has not finished it.
-  void forget_leave();
+  /// `process` is the launcher's own command.
+  void note_start(int rank, pid_t process) { started_[rank] = process; }
   /// False if the request is not about checkpoints.
-  bool serve(int rank, const Fields& request, Fd attached);
+  bool serve(int rank, const Fields& request, pid_t sender, Fd attached);
 
   /// Asks the ranks to stop after their next checkpoint, if their program restores it. A move runs
   /// a script from its top, where an earlier Job would find its checkpoint replaced.
@@ -81,7 +79,7 @@ class CheckpointService {
   void answer_newest(int rank, const Fd& socket);
   void store(int rank, const Fields& request);
   std::shared_ptr<const Fd> share(Fd file);
-  Ownership::Verdict judge_fetch(int rank, const Fields& request);
+  Ownership::Verdict judge_fetch(const Fields& request);
   void refuse(int rank, const std::string& refusal, const Fd& socket);
   void answer_fetch(int rank, const Fields& request, const Fd& socket);
 
@@ -105,9 +103,8 @@ class CheckpointService {
   std::set<std::string> names_with_folders_;
   std::uint64_t folder_view_ = 0;
   std::string refusal_;
-  std::uint64_t newest_ = 0;  ///< The highest sequence that a rank has stored in this attempt.
-  /// Of the ranks that stored each checkpoint here, by its origin and by rank.
-  std::map<CheckpointId, std::map<int, std::string>> surroundings_;
+  std::uint64_t newest_ = 0;      ///< The highest sequence that a rank has stored in this attempt.
+  std::map<int, pid_t> started_;  ///< By rank.
   std::map<int, Deposit> arriving_;  ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
   std::set<std::weak_ptr<const Fd>, std::owner_less<>> in_use_;  ///< Of a finished Job.

@@ -375,7 +375,6 @@ class Restarter {
     // The next attempt may skip them.
     for (const auto& [job, id] : outcome.programs().ended_jobs()) ended_jobs_[job] = id;
     // The job restored before it moved, so one that does not now has given up.
-    if (would_undo_move()) checkpoints_.forget_leave();
     const RunEnd end = outcome.end(ranks, would_undo_move());
     const std::string cause = explain(outcome);
     const Ledger& ledger = checkpoints_.ledger();

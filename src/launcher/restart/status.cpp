@@ -11,8 +11,8 @@ void from_json(const nlohmann::json& tree, IpAddress& address) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, sequence, job)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, name, command, turn)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, has_ended, is_passed, is_shared)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, name, programs, commands)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, is_passed, is_shared)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, copy_of, has_folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, origin, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)

@@ -33,22 +33,18 @@ struct CheckpointId {
 /// The Job that made a checkpoint.
 struct Owner {
   std::string name{};
-  std::uint64_t command = 0;  ///< A hash of its ranks' command lines.
-  std::uint32_t turn = 0;     ///< Among the attempt's Jobs with those command lines, from 1.
-
-  bool is_like(const Owner& other) const { return command == other.command && turn == other.turn; }
+  std::uint64_t programs = 0;  ///< A hash of the names of its ranks' programs.
+  std::uint64_t commands = 0;  ///< A hash of their command lines.
 };
 
 /// What a launcher has seen since a checkpoint was made. Each member only grows.
 struct Sequel {
   bool has_left = false;   ///< The checkpoint's Job has finished.
-  bool has_ended = false;  ///< A rank has ended with no Job still to come.
   bool is_passed = false;  ///< Another Job has joined since the checkpoint's own finished.
-  bool is_shared = false;  ///< A second Job has asked for its name, so none may restore it.
+  bool is_shared = false;  ///< A second Job may ask by its name, so none may restore it.
 
   void merge(const Sequel& other) {
     has_left |= other.has_left;
-    has_ended |= other.has_ended;
     is_passed |= other.is_passed;
     is_shared |= other.is_shared;
   }
