@@ -264,8 +264,9 @@ class Unnamed(ScriptTest):
         self.assertIn("restart 1 of 1", self.run_script(f"{SAVER} {KILL}; exit"))
 
     def test_a_second_job_of_that_command_is_refused_once_the_first_has_restored(self):
-        text = self.run_script(f"exec {SAVER} restore helper=3")
-        self.assert_answers(text, "nothing", "second job that checkpoints without a name")
+        job = self.launch_script(f"exec {SAVER} restore helper=3")
+        self.fails(job, "no restart can cure", "second job that checkpoints without a name")
+        self.assertNotIn("saved", job.text)
 
     def test_a_finished_job_passes_nothing_on_once_the_next_has_joined(self):
         text = self.run_script(f"exec {SAVER} restore#1 save=1#0 leave#0 doomed_helper#0")
