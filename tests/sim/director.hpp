@@ -25,7 +25,7 @@ class Director {
   /// Called wherever a fault may strike.
   virtual void on_moment() = 0;
   /// Called for each datagram that no cut has lost. `from` and `to` are nodes.
-  virtual Fate on_send(int from, int to, const Outgoing& datagram) = 0;
+  virtual Fate on_send(int from, int to, int thread, const Outgoing& datagram) = 0;
   /// Follows Fate::hold. The datagram sets out when `release` is called.
   virtual void hold(std::function<void()> release) = 0;
   /// A rank whose instruction is to think, with a cue for its subject, goes on until this is true.

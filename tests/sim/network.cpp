@@ -89,7 +89,7 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   note_loss(cut, header.kind, is_idle);
   if (cut != nullptr || dice.chance(weather.loss)) return stage_.record("  lost");
   const Director::Fate fate = stage_.director != nullptr
-                                  ? stage_.director->on_send(from, to, datagram)
+                                  ? stage_.director->on_send(from, to, thread, datagram)
                                   : Director::Fate::pass;
   if (fate == Director::Fate::drop) return stage_.record("  dropped by the director");
   if (std::cmp_greater(datagram.size() + kIpAndUdpHeaders, weather.path_mtu))
@@ -108,8 +108,10 @@ void Network::send(int from, int thread, const Outgoing& datagram) {
   Socket& socket = is_rank ? *rank_sockets_[datagram.peer] : *sockets_[to][thread];
   if (fate == Director::Fate::hold) {
     stage_.record("  held by the director");
-    return stage_.director->hold([this, &socket, packet = std::move(packet)] {
-      socket.post(stage_.now() + stage_.scenario.weather.delay, packet);
+    return stage_.director->hold([this, &weather, &socket, to, packet = std::move(packet)] {
+      Time arrival = stage_.now() + weather.delay;
+      if (to == 0) arrival = pass_port(inward_, weather.slow_rate_in, arrival, packet.size());
+      socket.post(arrival, packet);
     });
   }
   Time arrival = *passed + weather.delay;

@@ -21,12 +21,13 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
       memory_(heaps.whole(rank)),
       node_memory_(job, heaps, rank, queues_.row_maps),
       progress_(std::in_place, engine.node(), job.places[rank].local, node_memory_,
-                Progress::Config{
-                    {stage.scenario.profile, stage.scenario.timing_seed},
-                    std::uint64_t{1} << hash_of(stage.scenario.timing_seed, rank) % 24,
-                    [&stage](const std::string& line) { stage.trace(line); },
-                    stage.scenario.first_number,
-                    std::uint64_t{1} << (16 + hash_of(stage.scenario.timing_seed, rank, 1) % 8)}),
+                Progress::Config{{stage.scenario.profile, stage.scenario.timing_seed},
+                                 std::uint64_t{1} << hash_of(stage.scenario.timing_seed, rank) % 24,
+                                 [&stage](const std::string& line) { stage.trace(line); },
+                                 stage.scenario.first_number,
+                                 stage.scenario.forced_staging.value_or(
+                                     std::uint64_t{1}
+                                     << (16 + hash_of(stage.scenario.timing_seed, rank, 1) % 8))}),
       steps_(progress_->steps()),
       one_sided_(progress_->one_sided()),
       watchdog_(job, job.places[rank_].node, engine.status(), queues_, engine.clock()),

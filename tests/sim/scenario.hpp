@@ -197,6 +197,7 @@ struct Scenario {
 
   std::optional<Driver> forced_driver;
   std::optional<int> forced_crowding;
+  std::optional<std::uint64_t> forced_staging;  ///< The bytes in which a rank stages its puts.
 
   /// Unless one is forced, both have the same share of the schedules.
   Driver driver() const {
