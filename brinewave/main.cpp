@@ -99,6 +99,7 @@ int run(int argc, char** argv) {
     return job.rank() == 0 ? app.exit(error) : 0;
   } catch (const CheckFailed& error) {
     if (job.rank() == 0) fmt::print(stderr, "brinewave: check failed: {}\n", error.what());
+    job.mark_unfinished();  // The folder's run may be another sea's, which has yet to end.
     return 1;
   } catch (const std::exception& error) {
     job.abort(error.what());

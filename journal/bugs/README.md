@@ -54,7 +54,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [lossy-link-between-two-cuts-ends-job](lossy-link-between-two-cuts-ends-job.md) | Two short cuts of a lossy link counted as one |
 | [lossy-verdict-is-late](lossy-verdict-is-late.md) | On a lossy path the error is late if dozens of small reductions are open |
 | [lost-vote-for-dropped-plan-ends-job](lost-vote-for-dropped-plan-ends-job.md) | A dead link that no call needed ended the job, after a mismatch on a dropped plan |
-| [member-with-output-server-takes-skipped-ones-state](member-with-output-server-takes-skipped-ones-state.md) | Beside an output server, a member got a skipped one's state |
 | [missing-page-holds-step](missing-page-holds-step.md) | A page that never comes holds its step without an error |
 | [mixed-testall-overlooks-failed-request](mixed-testall-overlooks-failed-request.md) | A mixed `MPI_Testall` overlooked a failed request |
 | [move-harms-sound-job](move-harms-sound-job.md) | A move from a slow machine could end a job that would have finished |
@@ -95,8 +94,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [strays-pass-for-hearing](strays-pass-for-hearing.md) | A few stray copies gave a deaf node a sign of life |
 | [suspended-job-with-output-server-is-ended](suspended-job-with-output-server-is-ended.md) | A suspended job with an output server was ended |
 | [undumpable-rank-hides-deadlock](undumpable-rank-hides-deadlock.md) | A deadlock is not reported if a rank is not dumpable and has an idle thread |
-| [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
-| [unpacked-checkpoints-without-claims-are-not-refused](unpacked-checkpoints-without-claims-are-not-refused.md) | Checkpoints that were unpacked without their claims were not noticed |
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
 | [waiting-rank-undoes-affinity](waiting-rank-undoes-affinity.md) | A waiting rank can undo a new affinity |
@@ -126,6 +123,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [lost-last-output-behind-filter-counts-as-finished](lost-last-output-behind-filter-counts-as-finished.md) | A run whose filter lost its last output counted as finished |
 | [lost-last-output-counts-as-finished](lost-last-output-counts-as-finished.md) | Under `--hosts`, a run whose last output was lost counted as finished |
 | [member-with-output-server-never-counts-as-finished](member-with-output-server-never-counts-as-finished.md) | A member with an output server never counted as finished |
+| [member-with-output-server-takes-skipped-ones-state](member-with-output-server-takes-skipped-ones-state.md) | Beside an output server, a member got a skipped one's state |
 | [next-mpi-member-kills-filter-with-checkpointed-output](next-mpi-member-kills-filter-with-checkpointed-output.md) | A failure in the next MPI program killed the filter with a finished member's output |
 | [output-server-makes-late-failure-rerun-model](output-server-makes-late-failure-rerun-model.md) | An output server made a late failure run the model again |
 | [stopped-mpi-rank-hangs-job-with-restarts-or-hosts](stopped-mpi-rank-hangs-job-with-restarts-or-hosts.md) | A stopped MPI rank hung a job with restarts or several launchers |
@@ -168,6 +166,8 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [successor-drops-paused-holders-checkpoint](successor-drops-paused-holders-checkpoint.md) | A successor and a spare dropped the checkpoint of a paused holder |
 | [trace-misses-restarted-launcher](trace-misses-restarted-launcher.md) | A trace did not lead to a launcher that had been started again |
 | [twice-failed-fortran-write-ends-job](twice-failed-fortran-write-ends-job.md) | A Fortran write that failed twice and then succeeded ended the job |
+| [unnamed-member-takes-skipped-ones-checkpoint](unnamed-member-takes-skipped-ones-checkpoint.md) | A member without a name of its own restores the checkpoint of one that was skipped |
+| [unpacked-checkpoints-without-claims-are-not-refused](unpacked-checkpoints-without-claims-are-not-refused.md) | Checkpoints that were unpacked without their claims were not noticed |
 | [waits-for-disk-in-turn-put-off-removals](waits-for-disk-in-turn-put-off-removals.md) | Old checkpoints piled up while a program waited for the disk after each |
 | [finalize-limit-kills-pe-that-still-saves](finalize-limit-kills-pe-that-still-saves.md) | The limit on `MPI_Finalize` killed a PE that was still saving |
 | [launcher-hangs-on-once-suspended-machine](launcher-hangs-on-once-suspended-machine.md) | A launcher overslept on a machine that had once been suspended |

@@ -10,4 +10,4 @@
 
 **Cost.** A program without a name whose input is an open pipe takes one inotify instance, as rank 0 did already.
 
-**Test.** `restart.owners.Inputs`.
+**Since then.** A job with a folder [needs a name](../job-names.md), and its input is not looked at. `restart.owners.Members` holds that.

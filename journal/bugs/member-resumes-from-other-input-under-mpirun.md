@@ -22,4 +22,4 @@ What is typed at a rank's own terminal is not compared, since a shell reads the 
 **Cost.** A job without a name that reads a pipe before it joins, or more than the pipe holds, must now be named. So must one with a pipe that loads the library by `dlopen`.
 One whose input file was edited between shifts needs `--resume-as`, and so does a stored run whose input came through a pipe. Rank 0 reads its input file once more.
 
-**Test.** `restart.owners.Inputs`. All but its control failed before.
+**Since then.** A job with a folder [needs a name](../job-names.md), and its input is not looked at. `restart.owners.Members` holds that.

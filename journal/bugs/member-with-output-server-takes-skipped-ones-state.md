@@ -4,6 +4,6 @@
 
 **Cause.** [The comparison of variables and input](unnamed-member-takes-skipped-ones-checkpoint.md) did not reach the disk.
 
-**Fix.** None. That comparison is undone, so this is a form of the open bug.
+**Fix.** A job with a folder [needs a name](../job-names.md).
 
-**Test.** `known.unnamed-member-takes-skipped-ones-checkpoint` shows the plain form.
+**Test.** `restart.owners.Members`.

@@ -8,4 +8,4 @@
 
 **Fix.** An asynchronous poll then remembers whether the pipe has ever held a byte. If it has, the job still needs a name, since nothing shows whether it was read. `epoll` would not do: it forgets bytes that have been read.
 
-**Test.** `restart.owners.UnwatchedInputs`.
+**Since then.** A job with a folder [needs a name](../job-names.md), and its input is not looked at. `restart.owners.Members` holds that.

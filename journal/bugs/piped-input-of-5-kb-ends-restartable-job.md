@@ -17,4 +17,4 @@ A job whose input cannot be known is refused in its restore already, if it has r
 **Cost.** One small allreduce in each checkpoint of such a job. Its next run waits twice for the last one's lease, 2 s instead of 1 s, or 10 s on another machine. A run that is refused has consumed what it compared.
 A job that goes on from a checkpoint without a digest, and then reads more than a page, still needs a name: nothing shows that the earlier run had that input.
 
-**Test.** `restart.owners.FedInputs`. All but the short pipe, a control, failed before.
+**Since then.** A job with a folder [needs a name](../job-names.md), and its input is not looked at. `restart.owners.Members` holds that.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `restart.owners.Inputs`.
+**Since then.** A job with a folder [needs a name](../job-names.md), and its input is not looked at. `restart.owners.Members` holds that.

@@ -1,7 +1,5 @@
 # A member without a name of its own restores the checkpoint of one that was skipped
 
-**Open.** [No rule can prevent it](../job-names.md#what-no-rule-can-prevent), short of refusing sound jobs.
-
 **Found by** a model that read the manual, which stated it as a limit.
 
 **How it shows.** Two members differ only in a variable. The first is killed, and the script skips it after the restart. The second gets its state, with status 0.
@@ -10,4 +8,6 @@
 
 **Tried and undone.** [Comparing variables and input](../job-names.md#comparing-variables-built-and-taken-out) refused this script, but made sound ones lose their checkpoints.
 
-**Test.** The expected failure `known.unnamed-member-takes-skipped-ones-checkpoint`.
+**Fix.** A job that a script starts [needs a name](../job-names.md), so the first member is refused before it has a checkpoint. One name for both is the script's own mistake.
+
+**Test.** `restart.names.Unnamed`.

@@ -11,4 +11,4 @@ The first fix only gave a better error, and so still stopped a run that queues i
 
 **Cost.** For that one restore, a member with other piped input gets the [stored one's state](member-resumes-from-other-input-under-mpirun.md), as it did in that release. A job that reads its pipe before it joins still needs a name, and the errors give both steps.
 
-**Test.** `restart.owners.Inputs`.
+**Since then.** A job with a folder [needs a name](../job-names.md), and its input is not looked at. `restart.owners.Members` holds that.

@@ -135,8 +135,8 @@ int dispatch(const std::vector<std::string>& words, const std::optional<Assignme
   auto* json = checkpoints->add_flag("--json", as_json, "Print one line of JSON");
   auto* resume = checkpoints->add_option(
       "--resume-as", new_name,
-      "Let a job with LANDFALL_JOB=NAME go on from them, though their run has finished, or had no "
-      "name and another command line");
+      "Let a job with LANDFALL_JOB=NAME go on from them, though their run has finished, or had "
+      "another name or none, or another program");
   resume->type_name("NAME")->excludes(json);
 
   CLI::App* finished = app.add_subcommand(

@@ -54,6 +54,23 @@ class Program(unittest.TestCase):
         self.assertEqual(resumed["steps_per_second"], 0)
         self.assertEqual(resumed["field_hash"], self.result("--nodes 2", sea)["field_hash"])
 
+    def test_names_itself(self):
+        sea = "--grid 32x64 --checkpoint-every 10 --steps "
+        with tempfile.TemporaryDirectory() as folder, patch.dict(os.environ, LANDFALL_JOB=""):
+            layout = f"--nodes 2 --checkpoint-dir {folder}"
+            self.result(layout, sea + "11")
+            self.assertEqual(os.listdir(folder), ["brinewave"])
+            self.result(layout + " --job other", sea + "11 --seed 2")
+            self.assertCountEqual(os.listdir(folder), ["brinewave", "other"])
+            subprocess.run([BIN / "landfall", "checkpoints", folder, "--resume-as", "brinewave"],
+                           check=True)
+            run = brinewave(layout + " --max-restarts 2", sea + "20 --seed 2 --no-picture")
+            self.assertEqual(run.returncode, 1, run.stderr)
+            self.assertIn("Another sea needs another folder", run.stderr)
+            self.assertNotIn("restart 1", run.stderr)
+            resumed = self.result(layout, sea + "20")
+        self.assertEqual(resumed["field_hash"], self.result("--nodes 2", sea + "20")["field_hash"])
+
     def test_defaults(self):
         with tempfile.TemporaryDirectory() as folder:
             run = brinewave("--nodes 2 --ranks-per-node 2", "", folder)
