@@ -37,7 +37,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [half-closing-proxy-loses-failure](half-closing-proxy-loses-failure.md) | A proxy that closed only a joining launcher's side lost its failure |
 | [half-greeting-on-fabric-port-ends-job](half-greeting-on-fabric-port-ends-job.md) | Half a greeting on a fabric's port ends the job |
 | [handled-shortage-shields-bad-machine](handled-shortage-shields-bad-machine.md) | After a handled `out_of_memory`, a crash counted against the wrong machine |
-| [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see was saved and sent as an address |
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [idle-thread-loses-survivors-destructors](idle-thread-loses-survivors-destructors.md) | Under `mpirun`, a failing PE with an idle thread cost the others their destructors |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
@@ -104,6 +103,10 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 
 | Entry | Bug |
 |---|---|
+| [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see was saved and sent as an address |
+| [shared-buffer-is-scrambled-above-16-mib](shared-buffer-is-scrambled-above-16-mib.md) | One array as both buffers of a large MPI call was scrambled |
+| [device-memory-crashes-rank](device-memory-crashes-rank.md) | A pointer to a GPU's memory ended the rank with SIGSEGV |
+| [fabric-that-takes-no-write-runs-on-udp](fabric-that-takes-no-write-runs-on-udp.md) | A job whose fabric took no write ran on UDP without a word |
 | [next-member-confirms-unflushed-results](next-member-confirms-unflushed-results.md) | A job counted as finished while its results were still in a buffer |
 | [unseen-server-death-counts-as-finished](unseen-server-death-counts-as-finished.md) | A run counts as finished if its output server dies unseen |
 | [until-done-reruns-for-a-running-neighbour](until-done-reruns-for-a-running-neighbour.md) | `until_done.sbatch` queued a finished run again for a neighbour |

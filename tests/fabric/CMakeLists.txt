@@ -56,3 +56,15 @@ foreach(class Strangers FirstWrite Descriptors)
   add_fabric_test(${class} LABELS no-sanitizer
                   COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_tcp.py ${class})
 endforeach()
+
+if(LIBFABRIC_FOUND)
+  add_library(other_card MODULE other_card.cpp)
+  target_include_directories(other_card SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIRS})
+  target_compile_definitions(other_card PRIVATE REAL_LIBFABRIC="${LIBFABRIC_LIBDIR}/libfabric.so.1")
+  target_link_libraries(other_card PRIVATE ${CMAKE_DL_LIBS})
+  target_link_options(other_card PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/other_card.map)
+  set_target_properties(other_card PROPERTIES OUTPUT_NAME fabric SUFFIX .so.1 CXX_VISIBILITY_PRESET default
+                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/other_card)
+endif()
+add_fabric_test(OtherCards LABELS no-sanitizer
+                COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_fabric.py OtherCards)

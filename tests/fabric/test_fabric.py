@@ -61,6 +61,24 @@ class StartUp(FabricTest):
                       "node 1 has --transport fabric, but node 0 has udp")
 
 
+class OtherCards(FabricTest):
+    """other_card.cpp has these cards."""
+
+    def launch_on(self, card):
+        return self.launch(f"--nodes 2 --transport fabric --provider {card} --interface lo",
+                           STEPPER, 3,
+                           env={"LD_LIBRARY_PATH": str(BIN / "other_card"), "OTHER_CARD": card})
+
+    def test_one_that_takes_no_write_fails_the_start(self):
+        causes = {"refusing": "Function not implemented", "busy": "it did not take one",
+                  "losing": "it took one, which did not land"}
+        for card, job in [(card, self.launch_on(card)) for card in causes]:
+            self.fails(job, f"cannot write with libfabric's {card}", causes[card])
+
+    def test_get_the_settings_that_they_need(self):
+        self.succeeds(self.launch_on("fussy"))
+
+
 class VerbsStartUp(FabricTest):
     def launch_with_locked_memory(self, kib):
         return self.start("prlimit", f"--memlock={kib << 10}",

@@ -45,6 +45,9 @@ void set_defaults(int nodes) {
   set("FI_OFI_RXM_BUFFER_SIZE", "256");
   // A lane that a new connection wakes spins for this many microseconds, by default 10,000.
   set("FI_OFI_RXM_CM_PROGRESS_INTERVAL", "200");
+  // Otherwise cxi refuses writes with completion data, and efa has no descriptor to sleep on.
+  set("FI_CXI_ENABLE_WRITEDATA", "1");
+  set("FI_EFA_ENABLE_SHM_TRANSFER", "0");
   // Whatever the user has set, since io_uring would go round the calls of tcp_gate.cpp.
   checked(::setenv("FI_TCP_IO_URING", "0", 1), "set libfabric's variables");
 }
@@ -154,9 +157,12 @@ const char* Provider::describe_error(int error) {
 void Provider::check(long result, std::string_view action) const {
   if (result >= 0) return;
   const int error = static_cast<int>(-result);
-  throw Error(Code::startup,
-              fmt::format("cannot {} with libfabric's {} on {}: {}{}", action, name(),
-                          chosen_->domain_attr->name, describe_error(error), limit_hint(error)));
+  fail(action, fmt::format("{}{}", describe_error(error), limit_hint(error)));
+}
+
+void Provider::fail(std::string_view action, std::string_view cause) const {
+  throw Error(Code::startup, fmt::format("cannot {} with libfabric's {} on {}: {}", action, name(),
+                                         chosen_->domain_attr->name, cause));
 }
 
 }  // namespace landfall
