@@ -26,7 +26,7 @@ landfall_install(${CMAKE_INSTALL_LIBDIR}/landfall
                  TARGETS landfall-engine landfall-writer ${LANDFALL_MPI_BACKENDS})
 landfall_install(${CMAKE_INSTALL_BINDIR} EXPORT Landfall TARGETS landfall_cli)
 landfall_install(${CMAKE_INSTALL_BINDIR} TARGETS landfall-bench brinewave)
-landfall_install(${CMAKE_INSTALL_LIBDIR}/landfall TARGETS landfall-pmi)
+landfall_install(${CMAKE_INSTALL_LIBDIR}/landfall TARGETS landfall-pmi finalize-report)
 
 install(DIRECTORY include/landfall TYPE INCLUDE)
 # The manual, with all that it links to.

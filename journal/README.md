@@ -84,6 +84,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [deadlock](deadlock.md) | A job in which everybody waits is ended. | |
 | [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | Its rule that K + 1 must remember, by [votes](votes.md), and its full mesh, by [coordinators](coordinators.md) |
 | [starting-mpi](starting-mpi.md) | The launcher serves PMIx and PMI, and a fault ends ranks that wait in MPI. | |
+| [late-finalize](late-finalize.md) | `MPI_Finalize` is a step of an open job, and a preloaded library reports its end. | |
 | [large-jobs](large-jobs.md) | Start-up data is merged and compressed, and large teams split through a root. | |
 | [votes](votes.md) | Processes vote on a restart, and votes move in two steps, so twin launchers never both run. | |
 | [coordinators](coordinators.md) | Three launchers are connected with all others, and all keep their votes. | |
@@ -97,6 +98,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [job-names](job-names.md) | A checkpoint belongs to a named job. | |
 | [one-command](one-command.md) | A deputy on each host starts its launcher, and the job ends with the command. | |
 | [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |
+| [first-start](first-start.md) | Launchers that are started by hand need a folder or the word that there is none, and equal commands. | |
 | [output-at-checkpoints](output-at-checkpoints.md) | A checkpoint goes on reading libgfortran's records, and hooks flush the rest. | |
 | [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |
 

@@ -51,6 +51,8 @@ The entries in `bugs/` that speak of notes, marks, trails and sessions describe 
 
 ## One id for two runs
 
+*Replaced* for commands that differ, by [first-start](first-start.md#one-id-for-two-runs).
+
 No rule can keep those apart. Once a launcher has been killed, the first launcher of the next run on its machine has the same id, token, address and vote record as a successor would, and may have the same command.
 To refuse it would end the recovery that P8 promises. To compare commands would help only where they differ, and a restore already refuses an unnamed job whose command does.
 `restart.KnownIssues.ARunThatReusesAnIdGetsTheCheckpointOfTheLast` shows it.

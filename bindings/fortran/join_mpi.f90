@@ -1,5 +1,5 @@
 ! Joins through an MPI communicator. MPI's Fortran calls are the same in every implementation, and
-! only its handles differ. This module names none, so one object serves whichever MPI is linked.
+! only its handles differ. This module takes none from a header, so one object serves whichever MPI is linked.
 module landfall2_join_mpi
   use landfall2_c_api
   use landfall2_status
@@ -13,12 +13,26 @@ module landfall2_join_mpi
   external :: pmpi_comm_size, pmpi_type_create_f90_integer, pmpi_allgatherv
   external :: pmpi_comm_get_parent, pmpi_query_thread, pmpi_is_thread_main, pmpi_test
   external :: pmpi_grequest_start, pmpi_grequest_complete, pmpi_request_free
+  external :: pmpi_comm_create_keyval, pmpi_comm_set_attr, pmpi_comm_free_keyval
 
   integer, parameter :: thread_serialized = 2, thread_multiple = 3
+  ! MPI_COMM_NULL and MPI_COMM_SELF in Open MPI, in MPICH and its kin, and in MPI 5's standard ABI.
+  integer, parameter :: nulls(*) = [2, int(z'04000000'), int(z'100')]
+  integer, parameter :: selves(*) = [1, int(z'44000001'), int(z'102')]
 
   interface
     integer(c_int) function others_are_parked() bind(c, name="lf_other_threads_are_parked")
       import :: c_int
+    end function
+
+    integer(c_intptr_t) function next_job() bind(c, name="lf_mpi_next_job")
+      import :: c_intptr_t
+    end function
+
+    integer(c_int) function finalizes(self, key, job, unused) bind(c, name="lf_mpi_finalizes")
+      import :: c_int, c_intptr_t
+      integer(c_intptr_t), value :: self, job, unused
+      integer(c_int), value :: key
     end function
   end interface
 
@@ -56,10 +70,42 @@ contains
     end if
     call pmpi_comm_rank(communicator, rank, error)
     call pmpi_comm_size(communicator, ranks, error)
+    if (any(nulls == parent)) call watch_finalize(sum(selves, mask=nulls == parent))
     status = c_join_with(c_bootstrap(rank, ranks, c_funloc(gather_bytes), c_loc(communicator)), &
       job%handle)
     if (status == LF_OK) status = c_while_waiting(job%handle, c_funloc(progress), c_null_ptr)
   end function
+
+  ! As lf_mpi_watch_finalize in landfall/mpi_progress.h.
+  subroutine watch_finalize(self)
+    integer, intent(in) :: self
+    integer :: key, error
+
+    call pmpi_comm_create_keyval(copy_nothing, on_finalize, key, 0_c_intptr_t, error)
+    if (error /= 0) return
+    call pmpi_comm_set_attr(self, key, next_job(), error)
+    call pmpi_comm_free_keyval(key, error)
+  end subroutine
+
+  subroutine copy_nothing(self, key, state, job, copy, is_copied, error)
+    integer, intent(in) :: self, key
+    integer(c_intptr_t), intent(in) :: state, job
+    integer(c_intptr_t), intent(out) :: copy
+    logical, intent(out) :: is_copied
+    integer, intent(out) :: error
+
+    copy = 0 * (self + key + state + job)  ! Fortran has no way to mark an argument as unused.
+    is_copied = .false.
+    error = 0
+  end subroutine
+
+  subroutine on_finalize(self, key, job, state, error)
+    integer, intent(in) :: self, key
+    integer(c_intptr_t), intent(in) :: job, state
+    integer, intent(out) :: error
+
+    error = finalizes(int(self, c_intptr_t), key, job, state)
+  end subroutine
 
   ! As lf_mpi_progress in landfall/mpi_progress.h, which needs the header of the program's MPI.
   subroutine progress(context) bind(c, name="lf_fortran_mpi_progress")

@@ -39,6 +39,7 @@ static inline lf_status lf_join_mpi(MPI_Comm communicator, lf_job** job) {
   lf_bootstrap bootstrap = {0, 0, lf_mpi_allgather, &communicator};
   PMPI_Comm_rank(communicator, &bootstrap.rank);
   PMPI_Comm_size(communicator, &bootstrap.size);
+  lf_mpi_watch_finalize();
   const lf_status status = lf_join_with(&bootstrap, job);
   /* NOLINTNEXTLINE(modernize-use-nullptr): this header is C. */
   return status == LF_OK ? lf_while_waiting(*job, lf_mpi_progress, NULL) : status;

@@ -33,6 +33,7 @@ class MpiBootstrap final : public AllgathervBootstrap, public WaitingHook {
 
   int rank() const override { return rank_; }
   int size() const override { return size_; }
+  void joined() noexcept override { lf_mpi_watch_finalize(); }
   void while_waiting() override { lf_mpi_progress(nullptr); }
 
  private:

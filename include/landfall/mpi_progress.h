@@ -12,6 +12,10 @@ extern "C" {
 /** Whether the program's other threads have all slept since this thread last asked, in waits that
  * only another of its threads can end. */
 LANDFALL_API int lf_other_threads_are_parked(void);
+/** Stands for the job that this thread forms next. Null if memory is short. */
+LANDFALL_API void* lf_mpi_next_job(void);
+/** Meets that job's other ranks in MPI_Finalize, and aborts it if they are in another call. */
+LANDFALL_API int lf_mpi_finalizes(MPI_Comm self, int key, void* job, void* unused);
 #ifdef __cplusplus
 }
 #endif
@@ -31,6 +35,16 @@ static inline int lf_mpi_cancel_nothing(void* state, int is_complete) {
   (void)state;
   (void)is_complete;
   return MPI_SUCCESS;
+}
+
+/** Precedes a join. A rank that called MPI_Finalize alone would otherwise wait there for ranks that
+ * wait for it in Landfall. MPI_Finalize begins by deleting the attributes of MPI_COMM_SELF. */
+static inline void lf_mpi_watch_finalize(void) {
+  int key = MPI_KEYVAL_INVALID;
+  /* NOLINTNEXTLINE(modernize-use-nullptr): this header is C. */
+  if (PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, lf_mpi_finalizes, &key, NULL)) return;
+  PMPI_Comm_set_attr(MPI_COMM_SELF, key, lf_mpi_next_job());
+  PMPI_Comm_free_keyval(&key);
 }
 
 /** Runs MPI's progress engine once, if this thread may call MPI. Without that, a rank that waits in

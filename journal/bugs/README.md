@@ -59,8 +59,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [mpi-member-that-gives-up-behind-tee-counts-as-finished](mpi-member-that-gives-up-behind-tee-counts-as-finished.md) | Behind a pipe, an MPI member that gave up counted as finished |
 | [mpich-4-hangs-in-finalize](mpich-4-hangs-in-finalize.md) | MPICH 4 over UCX's TCP can hang in `MPI_Finalize` |
-| [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
-| [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
 | [new-launchers-begin-afresh](new-launchers-begin-afresh.md) | Launchers that were all started again began afresh in silence |
 | [notes-pile-up](notes-pile-up.md) | Runs that had ended left notes in `/var/tmp` |
 | [only-launchers-watch-plain-mpi](only-launchers-watch-plain-mpi.md) | Only the launchers watch an MPI program without the preload |
@@ -79,7 +77,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
 | [resumed-launcher-holds-back-errors](resumed-launcher-holds-back-errors.md) | After a suspension, one silent launcher held back all errors for 6 s |
 | [rounds-end-job-under-address-limit](rounds-end-job-under-address-limit.md) | Under `ulimit -v`, a preloaded call in rounds can end the job instead of failing alone |
-| [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lost their output |
 | [shmem-thread-loses-buffered-output](shmem-thread-loses-buffered-output.md) | A PE with another thread lost its Fortran and `ofstream` output |
@@ -107,7 +104,12 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [shared-buffer-is-scrambled-above-16-mib](shared-buffer-is-scrambled-above-16-mib.md) | One array as both buffers of a large MPI call was scrambled |
 | [device-memory-crashes-rank](device-memory-crashes-rank.md) | A pointer to a GPU's memory ended the rank with SIGSEGV |
 | [fabric-that-takes-no-write-runs-on-udp](fabric-that-takes-no-write-runs-on-udp.md) | A job whose fabric took no write ran on UDP without a word |
+| [error-exit-through-mpi-finalize-hangs-job](error-exit-through-mpi-finalize-hangs-job.md) | A rank that called `MPI_Finalize` alone hung its job |
+| [launcher-started-again-hangs-ranks-in-mpi-finalize](launcher-started-again-hangs-ranks-in-mpi-finalize.md) | Ranks hung in `MPI_Finalize` if a killed launcher returned at once |
+| [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
+| [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
 | [next-member-confirms-unflushed-results](next-member-confirms-unflushed-results.md) | A job counted as finished while its results were still in a buffer |
+| [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [unseen-server-death-counts-as-finished](unseen-server-death-counts-as-finished.md) | A run counts as finished if its output server dies unseen |
 | [until-done-reruns-for-a-running-neighbour](until-done-reruns-for-a-running-neighbour.md) | `until_done.sbatch` queued a finished run again for a neighbour |
 | [discarded-fortran-file-before-join-ends-job](discarded-fortran-file-before-join-ends-job.md) | A cut Fortran file that was discarded before the join ends the job |

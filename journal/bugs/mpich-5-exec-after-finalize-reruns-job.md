@@ -1,7 +1,5 @@
 # Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again
 
-**Open without the preload.** That now tells the launcher itself, unless the program has opened a session.
-
 **Found by** an independent tester (a model).
 
 **How it shows.** A rank calls `exec` or `_exit(0)` after `MPI_Finalize`. The launcher says that it "exited without MPI_Finalize", repeats the job for every restart, and exits with 1.
@@ -14,4 +12,6 @@ Over OFI it sends nothing at all, so a rank that has finalized and one that has 
 **Not chosen.** To accept every exit with 0, since the others would wait without end for a rank that exits early. To report from a callback on `MPI_COMM_SELF`,
 since that runs as `MPI_Finalize` begins, and a rank that then waited in it for a lost machine would not be watched.
 
-**Test.** `restart.mpi_endings.LateFinalize`, and `known.mpich-5-exec-after-finalize-reruns-job` for what is open. Both hold back the request of MPICH 4.
+**Fix.** The launcher [preloads a library](../late-finalize.md) that reports the return of `MPI_Finalize`.
+
+**Test.** `restart.mpi_endings.LateFinalize`, which holds back the request of MPICH 4.

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "api/mpi_progress.hpp"
 #include "api/output.hpp"
 #include "api/request.hpp"
 #include "api/team_state.hpp"
@@ -44,7 +45,9 @@ Team join(std::unique_ptr<Bootstrap> bootstrap, const HeapRequest& heap) {
              .bytes = sizeof shares},
             std::as_writable_bytes(std::span(shares)));
   registration->joined(shares);
-  return Team(std::make_shared<Team::State>(session, detector, kWorldContext, everybody));
+  auto world = std::make_shared<Team::State>(session, detector, kWorldContext, everybody);
+  note_world(world);
+  return Team(std::move(world));
 }
 
 RunEnd agree_on_end(Team::State& world, const Registration& registration, bool has_checkpoints) {

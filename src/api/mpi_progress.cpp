@@ -1,12 +1,66 @@
 // What landfall/mpi_progress.h declares. That header needs an MPI's, which this library must not.
 
+#include "api/mpi_progress.hpp"
+
 #include <unistd.h>
 
+#include <cstdio>
 #include <utility>
 
 #include "base/hash.hpp"
 #include "base/program_threads.hpp"
 #include "landfall/export.h"
+
+namespace landfall {
+namespace {
+
+using World = std::weak_ptr<Team::State>;
+
+thread_local std::weak_ptr<World> next_world;
+
+/// The job outlives the step, since a Job on the stack of `main` leaves only later.
+void meet_in_finalize(Team::State& world) {
+  Session& session = *world.session();
+  if (session.has_left() || session.is_forked() || session.is_over()) return;
+  try {
+    world.vote({.operation = Operation::mpi_finalize});
+  } catch (const Error& error) {
+    if (error.code() == Code::invalid_argument) return;  // Another thread still uses the job.
+    std::fflush(stdout);  // It may say why, and the launcher may end this rank before its exit.
+    std::fprintf(stderr, "landfall: rank %d: %s\n", session.rank(), error.what());
+    Session::Call call(session, Session::Call::Finishing{});
+    call.abort("it called MPI_Finalize, and other ranks made another call of the job");
+    call.report();
+  }
+}
+
+}  // namespace
+
+void note_world(const std::shared_ptr<Team::State>& world) {
+  if (const auto slot = std::exchange(next_world, {}).lock()) *slot = world;
+}
+
+}  // namespace landfall
+
+using WorldSlot = std::shared_ptr<landfall::World>;
+
+extern "C" LANDFALL_API void* lf_mpi_next_job() try {
+  auto* const slot = new WorldSlot(std::make_shared<landfall::World>());
+  landfall::next_world = *slot;
+  return slot;
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
+/// An MPI_Comm is a pointer or an int, and so takes one register.
+extern "C" LANDFALL_API int lf_mpi_finalizes(void* /*self*/, int /*key*/, void* job,
+                                             void* /*unused*/) try {
+  const std::unique_ptr<WorldSlot> slot(static_cast<WorldSlot*>(job));
+  if (const auto world = slot ? (*slot)->lock() : nullptr) landfall::meet_in_finalize(*world);
+  return 0;
+} catch (...) {
+  return 0;  // The hook of while_waiting has thrown, or memory is short. Either aborts the job.
+}
 
 extern "C" LANDFALL_API int lf_other_threads_are_parked() try {
   // One look takes the threads in turn, and could miss one that wakes another and then sleeps.

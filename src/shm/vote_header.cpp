@@ -7,11 +7,11 @@ namespace landfall {
 
 const char* to_string(Operation operation) {
   static constexpr std::array kNames = {
-      "alltoall",    "alltoallv",    "allgather",     "allgatherv", "scatter",    "scatterv",
-      "gather",      "gatherv",      "broadcast",     "barrier",    "allreduce",  "allocate",
-      "split",       "join",         "leave",         "watch",      "checkpoint", "restore",
-      "saved_sizes", "step_on_disk", "wait_for_disk", "leave"};
-  static_assert(kNames.size() == static_cast<std::size_t>(Operation::parting) + 1);
+      "alltoall",    "alltoallv",    "allgather",     "allgatherv", "scatter",     "scatterv",
+      "gather",      "gatherv",      "broadcast",     "barrier",    "allreduce",   "allocate",
+      "split",       "join",         "leave",         "watch",      "checkpoint",  "restore",
+      "saved_sizes", "step_on_disk", "wait_for_disk", "leave",      "MPI_Finalize"};
+  static_assert(kNames.size() == static_cast<std::size_t>(Operation::mpi_finalize) + 1);
   const auto index = static_cast<std::size_t>(operation);
   return index < kNames.size() ? kNames[index] : "an unknown call";
 }

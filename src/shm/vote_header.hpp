@@ -24,6 +24,7 @@ enum class Operation : std::uint8_t {
   step_on_disk,
   wait_for_disk,
   parting,  ///< The first of the two votes of Job::leave. Engines act only on the second.
+  mpi_finalize,
 };
 
 constexpr Operation operation_of(Pattern pattern) { return static_cast<Operation>(pattern); }

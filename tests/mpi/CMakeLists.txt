@@ -230,8 +230,15 @@ endfunction()
 function(add_launched_tests library)
   add_executable(${mpi}_launched launched_rank.c)
   target_link_libraries(${mpi}_launched PRIVATE ${library})
-  set(classes Starts Endings Cuts Handlers)
+  add_executable(${mpi}_joiner finalize_in_job.cpp)
+  target_compile_definitions(${mpi}_joiner PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_link_libraries(${mpi}_joiner PRIVATE landfall ${library})
+  set(classes Starts Endings Finalizing Cuts Handlers)
   if(LANDFALL_FORTRAN AND NOT LANDFALL_SANITIZE)
+    add_fortran_program(fortran_joiner finalize_in_job.f90 ${with_landfall})
+    add_mpi_test(finalize.fortran_alone fails "MPI_Finalize on rank 1" ${program} alone
+                 NO_PRELOAD)
+    add_mpi_test(finalize.fortran_together succeeds "^has left" ${program} NO_PRELOAD)
     add_fortran_program(halos ../../examples/fortran/mpi_halos.f90 ${with_landfall})
     list(APPEND classes Restarts)
   endif()
@@ -239,6 +246,7 @@ function(add_launched_tests library)
     PROGRAM_DIR=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
     PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart
     MPI_RANK=$<TARGET_FILE:${mpi}_launched> MPI_MODEL=${program}
+    MPI_JOINER=$<TARGET_FILE:${mpi}_joiner>
     MPI_PRELOAD=$<TARGET_FILE:landfall_mpi> OMPI_MCA_pml=ob1 OMPI_MCA_mpi_yield_when_idle=1
     UCX_TLS=self,sm)  # Over TCP, MPICH 4.0 can hang in MPI_Finalize under any launcher.
   foreach(class IN LISTS classes)

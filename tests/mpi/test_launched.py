@@ -1,7 +1,7 @@
 """MPI programs under `landfall run`, on machines that are network namespaces.
 
 MPI_RANK is launched_rank.c and MPI_MODEL is mpi_halos.f90, as built for the MPI under test.
-MPI_PRELOAD is liblandfall_mpi."""
+MPI_JOINER is finalize_in_job.cpp, and MPI_PRELOAD is liblandfall_mpi."""
 
 import os
 import re
@@ -15,6 +15,7 @@ from harness import wait_for
 from machines import MachinesTest, main_in_a_sandbox
 
 RANK = os.environ["MPI_RANK"]
+JOINER = os.environ["MPI_JOINER"]
 PRELOAD = ("env", "LD_PRELOAD=" + os.environ["MPI_PRELOAD"])
 
 
@@ -210,6 +211,39 @@ class Handlers(MpiTest):
         (self.folder / "go").touch()
         self.fails(job, "rank 1 (node 1) was killed by SIGKILL")
         self.assertIn("got the error", job.text)
+
+
+class Finalizing(MpiTest):
+    def test_alone_fails_the_ranks_that_wait_in_the_job(self):
+        for interface, wrapper in (("c", ()), ("cpp", ()), ("c", PRELOAD)):
+            job = self.launch("--nodes 3", *wrapper, JOINER, interface, "alone")
+            self.fails(job)
+            self.assertIn("MPI_Finalize", job.text)
+            self.assertNotIn("has left", job.text)
+
+    def test_together_leaves_the_job_usable(self):
+        for interface in ("c", "cpp"):
+            text = self.succeeds(self.launch("--nodes 3", JOINER, interface, "together"))
+            self.assertEqual(text.count("has left"), 3, text)
+
+    def test_after_the_job_is_restarted_if_a_launcher_returns_at_once(self):
+        line = ("--max-restarts 1", JOINER, "c", "late")
+        for machine in range(self.NODES):
+            self.boot(machine, *line)
+        self.await_text("has left", self.NODES)
+        time.sleep(1)  # Until the launchers know.
+        self.kill_launcher(self.launchers.pop(1))
+        self.boot(1, *line)
+        for job in self.launchers.values():
+            self.succeeds(job)
+        self.assertIn("restart 1 of 1", self.text)
+
+    def test_after_the_job_is_no_step(self):
+        job = self.launch("--nodes 2 --max-restarts 1 --step-timeout 2s", JOINER, "c", "late")
+        job.await_text("has left", 2)
+        time.sleep(4)
+        (self.folder / "go").touch()
+        self.assertNotIn("restart", self.succeeds(job))
 
 
 class Restarts(MpiTest):

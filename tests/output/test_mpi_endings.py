@@ -11,17 +11,24 @@ ON_ONE_MACHINE = ("env", "UCX_TLS=self,sm")
 
 
 class LateFinalize(LaunchTest):
-    def run_model(self, how):
-        return self.launch("--nodes 2 --max-restarts 1", *ON_ONE_MACHINE,
-                           "LD_PRELOAD=" + os.environ["MPI_PRELOAD"], MODEL, how)
+    def run_models(self, how):
+        for preload in ((), ("LD_PRELOAD=" + os.environ["MPI_PRELOAD"],)):
+            (self.folder / "finalized").unlink(missing_ok=True)
+            yield self.launch("--nodes 2 --max-restarts 1",
+                              *ON_ONE_MACHINE, *preload, MODEL, how)
 
     def test_exec_after_it_is_no_failure(self):
-        self.assertEqual(self.succeeds(self.run_model("exec")).count("result"), 1)
+        for job in self.run_models("exec"):
+            self.assertEqual(self.succeeds(job).count("result"), 1)
 
     def test_a_death_after_it_lets_the_others_finish(self):
-        job = self.run_model("die")
-        self.fails(job, "rank 1 (node 1) was killed")
-        self.assertEqual(job.text.count("result"), 1, job.text)
+        for job in self.run_models("die"):
+            self.fails(job, "rank 1 (node 1) was killed")
+            self.assertEqual(job.text.count("result"), 1, job.text)
+
+    def test_the_launchers_library_follows_the_users(self):
+        job = self.launch("", "printenv", "LD_PRELOAD", env={"LD_PRELOAD": "libm.so.6"})
+        self.assertRegex(self.succeeds(job), r"^libm.so.6:/\S+/finalize-report.so\n$")
 
     def test_a_rank_that_joins_no_job_has_finished_once_it_has_finalized(self):
         self.succeeds(self.launch("--nodes 2", *ON_ONE_MACHINE, "sh", "-c",

@@ -10,8 +10,16 @@ cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_LIBDIR BASE_DIRECTORY ${CMAKE_INSTAL
 cmake_path(SET folder NORMALIZE ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${bin_to_lib}/landfall)
 set_target_properties(landfall-pmi PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${folder})
 
+add_library(finalize-report MODULE finalize_report.c)
+target_compile_definitions(finalize-report PRIVATE _GNU_SOURCE)
+target_include_directories(finalize-report PRIVATE ${PROJECT_SOURCE_DIR}/include)
+# Any program must be able to load it: one without a sanitizer, or with an older C library.
+target_compile_options(finalize-report PRIVATE -fno-sanitize=all -fplt)
+target_link_options(finalize-report PRIVATE -nostdlib LINKER:-z,lazy LINKER:-z,undefs)
+set_target_properties(finalize-report PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${folder})
+
 target_sources(landfall_launcher PRIVATE mpi_files.cpp service.cpp)
 set_source_files_properties(service.cpp TARGET_DIRECTORY landfall_launcher
                             PROPERTIES COMPILE_DEFINITIONS LANDFALL_BIN_TO_LIB="${bin_to_lib}")
-add_dependencies(landfall_launcher landfall-pmi)
+add_dependencies(landfall_launcher landfall-pmi finalize-report)
 target_sources(landfall_launcher PRIVATE stopped_ranks.cpp)

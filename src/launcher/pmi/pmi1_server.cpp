@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "bootstrap/pmi_line.hpp"
@@ -70,6 +71,13 @@ bool Pmi1Server::obey(Client& client, std::string_view line) {
   const std::string command = pmi_field(line, "cmd");
   if (client.rank < 0) {
     client.rank = std::atoi(pmi_field(line, "pmiid").c_str());
+    // From finalize_report.c, on a call of its own. Other MPIs tell PMIx in time.
+    const auto is_that_rank = [&](const auto& each) {
+      return &each.second != &client && each.second.rank == client.rank;
+    };
+    if (command == "finalized" && job_.is_local(client.rank) &&
+        std::ranges::any_of(clients_, is_that_rank))
+      job_.note_finalize(client.rank);
     if (command != "initack" || !job_.is_local(client.rank)) return false;
     job_.note_init(client.rank);
     client.say(fmt::format("initack\ncmd=set size={}\ncmd=set rank={}\ncmd=set debug=0",

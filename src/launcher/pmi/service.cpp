@@ -16,6 +16,7 @@
 #include "launcher/pmi/requests.hpp"
 #include "launcher/process_table.hpp"
 #include "launcher/spawn.hpp"
+#include "settings/settings.hpp"
 
 namespace landfall {
 namespace {
@@ -29,10 +30,18 @@ std::vector<int> ranks_by_launcher(const Launch& launch) {
   return counts;
 }
 
-std::string find_server() {
+std::string find_part(const char* name) {
   return std::filesystem::read_symlink("/proc/self/exe")
-      .replace_filename(LANDFALL_BIN_TO_LIB "/landfall/landfall-pmi")
+      .replace_filename(fmt::format(LANDFALL_BIN_TO_LIB "/landfall/{}", name))
       .lexically_normal();
+}
+
+/// The user's libraries come first. The loader has no way to quote its separators.
+std::string list_preloads() {
+  const std::string own = find_part("finalize-report.so");
+  const std::string users = environment_value("LD_PRELOAD").value_or("");
+  if (own.find_first_of(" :$") != std::string::npos || users.ends_with(own)) return users;
+  return users.empty() ? own : users + ":" + own;
 }
 
 }  // namespace
@@ -85,6 +94,7 @@ Variables PmiService::variables_of(int rank) const {
       {"PMI_PORT", fmt::format("127.0.0.1:{}", pmi1_.port)},
       {"PMI_ID", std::to_string(rank)},
       {"MPIR_CVAR_PMI_VERSION", "1"},  // MPICH 5 refuses to choose between PMI and PMIx.
+      {"LD_PRELOAD", list_preloads()},
       // What PMIx_server_setup_fork would give, if the server ran yet.
       {"PMIX_NAMESPACE", job_name_},
       {"PMIX_RANK", std::to_string(rank)},
@@ -124,7 +134,7 @@ void PmiService::advance() {
 }
 
 void PmiService::start_server() {
-  std::vector<std::string> words = {find_server(),
+  std::vector<std::string> words = {find_part("landfall-pmi"),
                                     describe_link(link_.socket, link_.board),
                                     std::to_string(pmix_.socket.get()),
                                     std::to_string(pmi1_.socket.get()),

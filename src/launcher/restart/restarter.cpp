@@ -37,15 +37,18 @@ std::uint64_t draw_incarnation() {
   return std::uniform_int_distribution<std::uint64_t>(1)(source);
 }
 
+/// A rank that has left its job still needs the other nodes until MPI_Finalize has returned.
 RankProgress progress_of(const Launch& launch, const Outcome& outcome) {
   int in_a_job = 0;
+  bool is_in_mpi = false;
   for (int rank = launch.first_rank(); rank < launch.end_rank(); ++rank) {
     in_a_job += outcome.is_in_a_job(rank) ? 1 : 0;
+    is_in_mpi |= outcome.is_in_mpi(rank);
   }
   const int ranks = launch.end_rank() - launch.first_rank();
   if (in_a_job < ranks && !outcome.all_ranks_have_left(ranks - in_a_job))
     return RankProgress::forming;
-  return in_a_job > 0 ? RankProgress::joined : RankProgress::left;
+  return in_a_job > 0 || is_in_mpi ? RankProgress::joined : RankProgress::left;
 }
 
 /// A launcher that runs all nodes is the only member, and needs no spare.
@@ -334,7 +337,9 @@ class Restarter {
     Bulletins& bulletins = attempt_->supervisor.bulletins();
     const Status& status = agreement_.status();
     agreement_.note_pace(bulletins.steps(), bulletins.steps_per_second());
-    if (attempt_->supervisor.outcome().is_a_rank_leaving()) agreement_.note_suspension();
+    if (attempt_->supervisor.outcome().is_a_rank_leaving() ||
+        attempt_->supervisor.have_ranks_left())
+      agreement_.note_suspension();
     if (rules_.step_timeout != 0s && now >= attempt_->next_look) {
       attempt_->next_look = now + rules_.step_timeout / 4;
       if (attempt_->supervisor.is_suspended() || attempt_->supervisor.is_output_held_up())

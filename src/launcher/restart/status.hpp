@@ -188,7 +188,8 @@ inline bool is_final(LauncherPhase phase) { return phase >= LauncherPhase::succe
 /// How far the ranks on one machine are.
 enum class RankProgress {
   forming,  ///< Some have yet to join a Job.
-  joined,   ///< Each is in a Job or has left it. Engines judge silence, and allow for congestion.
+  joined,   ///< Each is in a Job or has left it, and some are in one or in MPI. Silence is not
+            ///< judged here: engines and the watch on MPI do that, and allow for congestion.
   left,     ///< All have left, and need no other node unless they form another Job.
 };
 
