@@ -3,6 +3,8 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <link.h>
+#include <pthread.h>
+#include <sched.h>
 
 #include <array>
 #include <atomic>
@@ -19,6 +21,21 @@ using GetAttributes = int (*)(unsigned count, int* names, void** values, std::ui
 constexpr int kMemoryType = 2;
 constexpr int kIsManaged = 8;
 constexpr unsigned kDeviceType = 2;
+
+// A child that is forked during dl_iterate_phdr could never load a library, since glibc leaves that
+// lock held. So a fork waits for the looks in progress, and no other begins meanwhile.
+std::atomic<int> looks = 0;
+std::atomic<int> forks = 0;
+
+[[gnu::constructor]] void keep_forks_from_looks() {
+  const auto before = [] {
+    ++forks;
+    while (looks != 0) sched_yield();
+  };
+  const auto in_parent = [] { --forks; };
+  const auto in_child = [] { looks = forks = 0; };
+  pthread_atfork(before, in_parent, in_child);
+}
 
 /// The driver's path, or null. It looks only if a library is new. A dlopen that finds nothing would
 /// search the disk, and wait for any other thread's.
@@ -39,7 +56,10 @@ const char* loaded_driver() {
     path = library->dlpi_name;
     return 1;
   };
-  dl_iterate_phdr(visit, &search);
+  if (forks != 0) return nullptr;
+  ++looks;
+  if (forks == 0) dl_iterate_phdr(visit, &search);
+  --looks;
   if (search.has_begun && search.path == nullptr) loads_without_driver = search.loads;
   return search.path;
 }

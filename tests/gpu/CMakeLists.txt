@@ -7,3 +7,9 @@ target_include_directories(fake_driver INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(fake_driver INTERFACE FAKE_LIBCUDA="$<TARGET_FILE:fake_libcuda>")
 target_link_libraries(fake_driver INTERFACE ${CMAKE_DL_LIBS})
 add_dependencies(fake_driver fake_libcuda)
+
+add_executable(gpu_fork_test fork_test.cpp)
+target_link_libraries(gpu_fork_test PRIVATE landfall_base GTest::gtest_main)
+add_test(NAME gpu.Fork COMMAND gpu_fork_test)
+# A sanitizer's own locks may be held at a fork too.
+set_tests_properties(gpu.Fork PROPERTIES LABELS no-sanitizer TIMEOUT 120)
