@@ -7,7 +7,7 @@ endif()
 add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 memory.F90 geometry.c
                                     descriptor.c exchange.f90 join_mpi.f90 typed.F90 checkpoint.f90
                                     flush_units.f90 stop.c checkpoint_disk.f90 checkpoint_hooks.f90
-                                    landfall.f90)
+                                    output.f90 output_unit.f90 output_file.c reopen.f90 landfall.f90)
 add_library(Landfall::fortran ALIAS landfall_fortran)
 set_target_properties(landfall_fortran PROPERTIES
   EXPORT_NAME fortran
@@ -21,5 +21,7 @@ target_compile_options(landfall_fortran PRIVATE ${LANDFALL_STRICT_FORTRAN})
 find_path(FORTRAN_BINDING_DIR ISO_Fortran_binding.h REQUIRED
           HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES} PATH_SUFFIXES include)
 set_source_files_properties(geometry.c PROPERTIES COMPILE_OPTIONS -idirafter${FORTRAN_BINDING_DIR})
-set_source_files_properties(stop.c PROPERTIES COMPILE_DEFINITIONS _GNU_SOURCE)
+set_source_files_properties(stop.c output_file.c PROPERTIES COMPILE_DEFINITIONS _GNU_SOURCE)
+set_source_files_properties(reopen.f90 PROPERTIES  # For CONVERT.
+                            COMPILE_OPTIONS $<$<Fortran_COMPILER_ID:GNU>:-std=gnu>)
 target_link_libraries(landfall_fortran PUBLIC landfall)

@@ -5,6 +5,7 @@ module landfall3_checkpoint
   use landfall2_job
   use landfall2_memory
   use landfall2_flush_units
+  use landfall2_output_unit, only: note_checkpoint
   implicit none
   private
   public :: lf_array, array_of, lf_checkpoint, lf_restore, lf_saved_sizes
@@ -39,6 +40,9 @@ module landfall3_checkpoint
   end interface
 
   interface
+    subroutine note_fortran_caller() bind(c, name="lf_note_fortran_caller")
+    end subroutine
+
     integer(c_int) function c_checkpoint(job, step, arrays, forms, count) &
       bind(c, name="lf_checkpoint_forms")
       import
@@ -117,8 +121,11 @@ contains
     status = array_status(arrays)
     if (status == LF_OK) then
       call offer_flush_of_log()
+      call note_fortran_caller()
+      call note_checkpoint(.true._c_bool)
       status = c_checkpoint(job%handle, step, places_of(arrays), forms_of(arrays), &
         size(arrays, kind=c_size_t))
+      call note_checkpoint(.false._c_bool)
     end if
     call conclude("lf_checkpoint", status, stat)
   end subroutine

@@ -1,4 +1,4 @@
-! Hooks that run before each checkpoint, to flush what the library cannot know.
+! Hooks that run before each checkpoint.
 module landfall2_checkpoint_hooks
   use landfall2_c_api
   use landfall2_status

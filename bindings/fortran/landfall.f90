@@ -17,6 +17,7 @@ module landfall
   use landfall3_checkpoint, only: lf_array, lf_checkpoint, lf_restore, lf_saved_sizes
   use landfall2_checkpoint_disk
   use landfall2_checkpoint_hooks
+  use landfall2_output
   use landfall2_join_mpi
   use landfall2_i8
   use landfall2_i16

@@ -1,4 +1,5 @@
-! A model that outlives the crash of a rank, which it stages itself on the first attempt:
+! A model that outlives the crash of a rank, which it stages itself on the first attempt.
+! Its file history.txt gets each step once:
 !
 !   landfall run --nodes 3 --ranks-per-node 2 --max-restarts 1 -- ./restart
 program restart
@@ -9,7 +10,7 @@ program restart
   double precision, allocatable, target :: field(:, :)
   real, target :: time
   character(8) :: restarts
-  integer :: step, first, name_length
+  integer :: step, first, name_length, history
 
   call lf_join(job)
   call get_environment_variable("LANDFALL_JOB", length=name_length)
@@ -20,11 +21,16 @@ program restart
   step = 0
   call lf_restore(job, step, [lf_array(field), lf_array(time)])
   first = step
+  if (lf_rank(job) == 0) then
+    open (newunit=history, file="history.txt", position="append")
+    call lf_register_output(job, history)
+  end if
   do while (step < steps)
     time = time + 0.5
     field = field + time + lf_rank(job)
     call lf_barrier(lf_world(job))
     step = step + 1
+    if (lf_rank(job) == 0) write (history, "(i0)") step
     if (mod(step, 10) == 0) call lf_checkpoint(job, step, [lf_array(field), lf_array(time)])
     if (step == 55 .and. lf_rank(job) == 1 .and. restarts == "0") stop 1
   end do

@@ -587,6 +587,11 @@ class C(LaunchTest):
 class Fortran(C):
     PROGRAM = "fortran_restart"
 
+    def test_the_example_resumes(self):
+        super().test_the_example_resumes()
+        self.assertEqual((self.folder / "history.txt").read_text().split(),
+                         [str(step) for step in range(1, 101)])
+
     def logged(self, *command):
         """libgfortran buffers its standard output only if that is a file."""
         self.succeeds(self.launch("--max-restarts 1", "sh", "-c", 'exec "$@" >> printed', "sh",
