@@ -238,8 +238,10 @@ class LANDFALL_API Job {
                      std::array<ArrayForm, sizeof...(A)>{detail::form_of(arrays)...});
   }
   // The compiler quotes this line, but would not say which part of Saveable has failed.
+  // clang-format off
   template <class... A>
-  void checkpoint(std::uint64_t, const A&...) = delete;  // It holds a pointer, or is not plain.
+  void checkpoint(std::uint64_t, const A&...) = delete;  // It holds a pointer, or is not plain. If not, add: template <> inline constexpr bool landfall::kIsPlainData<YourType> = true;
+  // clang-format on
   void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays);
   /// With a form for each array, or none.
   void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
@@ -278,8 +280,10 @@ class LANDFALL_API Job {
                              detail::span_of(arrays))...},
                          std::array<ArrayForm, sizeof...(A)>{detail::form_of(arrays)...});
   }
+  // clang-format off
   template <class... A>
-  std::optional<std::uint64_t> restore(A&&...) = delete;  // It holds a pointer, or is temporary.
+  std::optional<std::uint64_t> restore(A&&...) = delete;  // It holds a pointer, or is temporary. If not, add: template <> inline constexpr bool landfall::kIsPlainData<YourType> = true;
+  // clang-format on
   std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays);
   std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays,
                                              std::span<const ArrayForm> forms);

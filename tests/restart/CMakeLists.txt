@@ -13,7 +13,7 @@ foreach(call IN ITEMS "job.checkpoint(1,field)" "job.restore(fields)" "job.world
            COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -DCALL=${call}
                    -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/pointer_in_struct.cpp)
   set_tests_properties(${name} PROPERTIES LABELS no-sanitizer TIMEOUT 120
-                       PASS_REGULAR_EXPRESSION "It holds a pointer")
+                       PASS_REGULAR_EXPRESSION "It holds a pointer.*add: template <> inline constexpr bool landfall::kIsPlainData")
 endforeach()
 
 add_executable(hooked_rank hooked_rank.cpp)
