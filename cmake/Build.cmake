@@ -4,7 +4,11 @@ include(GNUInstallDirs)
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE RelWithDebInfo CACHE STRING "Build type" FORCE)
 endif()
-option(LANDFALL_WERROR "Treat warnings as errors" ${PROJECT_IS_TOP_LEVEL})
+# At -O3 and -Os, GCC warns of overflows that cannot happen, and each version in other places.
+if(PROJECT_IS_TOP_LEVEL AND CMAKE_BUILD_TYPE MATCHES "^(RelWithDebInfo|Sanitize|Debug)$")
+  set(errors_by_default ON)
+endif()
+option(LANDFALL_WERROR "Treat warnings as errors" ${errors_by_default})
 set(LANDFALL_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 option(LANDFALL_FUZZ "Build the libFuzzer targets (needs Clang)" OFF)
 
