@@ -59,7 +59,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [moved-launcher-lost-after-host-0-is-gone](moved-launcher-lost-after-host-0-is-gone.md) | Once the rendezvous host is lost, a launcher that returns at a new address never meets the job |
 | [mpi-member-that-gives-up-behind-tee-counts-as-finished](mpi-member-that-gives-up-behind-tee-counts-as-finished.md) | Behind a pipe, an MPI member that gave up counted as finished |
 | [mpich-4-hangs-in-finalize](mpich-4-hangs-in-finalize.md) | MPICH 4 over UCX's TCP can hang in `MPI_Finalize` |
-| [new-launchers-begin-afresh](new-launchers-begin-afresh.md) | Launchers that were all started again began afresh in silence |
 | [notes-pile-up](notes-pile-up.md) | Runs that had ended left notes in `/var/tmp` |
 | [only-launchers-watch-plain-mpi](only-launchers-watch-plain-mpi.md) | Only the launchers watch an MPI program without the preload |
 | [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
@@ -109,6 +108,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [mpich-5-exec-after-finalize-reruns-job](mpich-5-exec-after-finalize-reruns-job.md) | Under MPICH 5, `exec` after `MPI_Finalize` runs a finished job again |
 | [mpich-5-rank-is-killed-after-mpi-finalize](mpich-5-rank-is-killed-after-mpi-finalize.md) | Under MPICH 5, a rank is ended in its output after `MPI_Finalize` |
 | [next-member-confirms-unflushed-results](next-member-confirms-unflushed-results.md) | A job counted as finished while its results were still in a buffer |
+| [new-launchers-begin-afresh](new-launchers-begin-afresh.md) | Launchers that were all started again began afresh in silence |
 | [runs-with-one-id-form-one-job](runs-with-one-id-form-one-job.md) | Two runs with one id, token and rendezvous can form one job |
 | [unseen-server-death-counts-as-finished](unseen-server-death-counts-as-finished.md) | A run counts as finished if its output server dies unseen |
 | [until-done-reruns-for-a-running-neighbour](until-done-reruns-for-a-running-neighbour.md) | `until_done.sbatch` queued a finished run again for a neighbour |

@@ -1,6 +1,6 @@
 # Launchers that were all started again began afresh in silence
 
-**Open in part.** Where no trace exists, it cannot be fixed.
+**A rule now.** Where no trace exists, only a folder can tell. So launchers [demand one](../first-start.md), or the word that there is none.
 
 **Found by** a reviewer (a model). The manual had it as a limit of P8.
 

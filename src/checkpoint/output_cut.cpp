@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 
@@ -22,6 +24,8 @@ struct Note {
   std::uint64_t machine = 0;  ///< Where `process` is the writer's number.
   std::int64_t process = 0;
   std::uint64_t path = 0;  ///< Its hash.
+  /// The last runs whose work a later one has gone on with. They may only have been suspended.
+  std::array<std::uint64_t, 32> ousted{};
 };
 
 fs::path note_of(const fs::path& path) {
@@ -109,7 +113,9 @@ std::optional<std::uint64_t> take_over_output(const fs::path& path, const Output
   const OutputOwner last = note ? note->owner : OutputOwner{};
   if (last.job == owner.job && last.rank != owner.rank)
     refuse_sharing(path, fmt::format("rank {}", last.rank));
-  if (last.run == owner.run && last.attempt > owner.attempt)
+  auto ousted = note.value_or(Note{}).ousted;
+  if ((last.run == owner.run && last.attempt > owner.attempt) ||
+      (owner.run != 0 && std::ranges::count(ousted, owner.run) > 0))
     throw Error(Code::startup, "has been replaced, and leaves " + path.native() + " alone");
   if (saved) require_length(path, *saved);
 
@@ -135,8 +141,12 @@ std::optional<std::uint64_t> take_over_output(const fs::path& path, const Output
     checked(::truncate(path.c_str(), off_t(kept)), "cut back " + path.native());
   }
   if (!saved && start > 0) sync_path(path);
-  write_note(path,
-             {owner, std::min(start, kept), find_machine(), ::getpid(), hash_text(path.native())});
+  if (is_repeat && last.run != owner.run) {
+    std::shift_right(ousted.begin(), ousted.end(), 1);
+    ousted[0] = last.run;
+  }
+  write_note(path, {owner, std::min(start, kept), find_machine(), ::getpid(),
+                    hash_text(path.native()), ousted});
   sync_path(path.parent_path());
   return saved || is_repeat ? std::optional(kept) : std::nullopt;
 }
