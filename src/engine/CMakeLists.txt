@@ -5,7 +5,7 @@ target_link_libraries(landfall_cores PUBLIC landfall_base PRIVATE PkgConfig::HWL
 add_library(landfall_lane STATIC held_lanes.cpp lane.cpp)
 target_link_libraries(landfall_lane PUBLIC landfall_rma landfall_rings)
 
-add_executable(landfall-engine engine.cpp local_ranks.cpp main.cpp)
+add_executable(landfall-engine card_trial.cpp engine.cpp local_ranks.cpp main.cpp)
 target_link_libraries(landfall-engine PRIVATE landfall_failure landfall_cores landfall_lane)
 target_sources(landfall-engine PRIVATE status_service.cpp)
 target_link_libraries(landfall-engine PRIVATE landfall_status landfall_cards)

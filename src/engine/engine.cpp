@@ -7,6 +7,7 @@
 
 #include "base/engine_exit.hpp"
 #include "base/scope_exit.hpp"
+#include "engine/card_trial.hpp"
 #include "engine/cores.hpp"
 #include "engine/engine_loop.hpp"
 #include "engine/held_lanes.hpp"
@@ -75,8 +76,9 @@ class Engine {
     status_mail_.emplace();
     status_listener_ = listen_for_status(config_.job.key);
     bulletin_file_ = make_memory_file("landfall-bulletin", sizeof(Bulletin));
-    if (config_.fabric.is_used)
-      cards_ = open_cards(segment_, RingLayout(config_.job).memory_bytes());
+    if (!config_.fabric.is_used) return;
+    cards_ = open_cards(segment_, RingLayout(config_.job).memory_bytes());
+    if (cards_[0]->needs_trial()) try_one_write(*cards_[0], segment_.config());
   }
 
   void settle_on_cores() {

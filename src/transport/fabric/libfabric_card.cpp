@@ -9,12 +9,9 @@
 #include <sys/random.h>
 
 #include <map>
-#include <thread>
 #include <unordered_map>
 
-#include "base/clock.hpp"
 #include "base/log.hpp"
-#include "base/patience.hpp"
 #include "base/scope_exit.hpp"
 #include "transport/fabric/open_cards.hpp"
 #include "transport/fabric/provider.hpp"
@@ -28,8 +25,6 @@ constexpr std::size_t kPinnedPerLane = 2 << 20;
 constexpr std::size_t kPinnedPerConnection = 256 << 10;
 /// For what else a running engine opens, such as the calls of `landfall status`.
 constexpr int kPassingDescriptors = 32;
-/// Longer than a link may be dead without ending a job.
-constexpr std::chrono::seconds kTrialLimit(5);
 
 std::span<std::byte> map_private(std::size_t bytes) {
   void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
@@ -106,6 +101,8 @@ class LibfabricCard final : public SystemCard {
 
   std::span<std::byte> memory() override { return memory_; }
   int fd() const override { return all_queues_.get(); }
+  /// tcp is known to write, and its trial would only test the loopback device.
+  bool needs_trial() const override { return !provider_.is_tcp(); }
 
   bool prepare_to_sleep() override {
     return unreported_.empty() && std::ranges::all_of(endpoints_, [&](const auto& entry) {
@@ -299,39 +296,6 @@ class LibfabricCard final : public SystemCard {
   std::vector<Event> unreported_;
 };
 
-/// A provider may offer writes and take none, and a running job would send all its data by detours.
-/// So the card writes to itself once. Its memory is still all zeros.
-void try_one_write(FabricCard& card, int node, const Provider& provider) {
-  using Kind = FabricCard::Event::Kind;
-  constexpr std::uint32_t kLabel = 0x89abcdef;
-  std::string cause = "it did not take one";
-  bool is_taken = false;
-  bool is_sent = false;
-  bool has_landed = false;
-  const auto is_over = [&] {
-    if (!is_taken && card.write({.peer = node, .from = 0, .to = 8, .bytes = 8, .label = kLabel})) {
-      is_taken = true;
-      cause = "it took one, which did not land";
-    }
-    for (const FabricCard::Event& event : card.poll()) {
-      if (event.kind == Kind::failed) provider.fail("write", event.reason);
-      if (event.kind == Kind::refused) cause = event.reason;
-      is_sent |= event.kind == Kind::sent;
-      has_landed |= event.kind == Kind::arrived && event.label == kLabel;
-    }
-    return is_sent && has_landed;
-  };
-  const auto ends_within = [&](Duration slice) {
-    for (const Time end = clock_now() + slice; clock_now() < end;) {
-      if (is_over()) return true;
-      std::this_thread::sleep_for(std::chrono::microseconds(200));
-    }
-    return false;
-  };
-  if (!wait_while_awake(kTrialLimit, ends_within))
-    provider.fail("write", fmt::format("{}, in {} s of trying", cause, kTrialLimit.count()));
-}
-
 }  // namespace
 
 SystemCards open_cards(const Segment& segment, std::size_t memory_bytes) {
@@ -352,8 +316,6 @@ SystemCards open_cards(const Segment& segment, std::size_t memory_bytes) {
   provider.set_port(0);  // For the spares.
   // Two lanes may connect to each other at once.
   if (provider.is_tcp()) check_descriptors(2 * job.lanes * (job.nodes - 1));
-  // tcp is known to write, and its trial would only test the loopback device.
-  if (!provider.is_tcp()) try_one_write(*cards[0], config.node, provider);
 
   ProviderName& name = config.fabric.provider;
   if (name[0] == '\0' && config.node == 0) {

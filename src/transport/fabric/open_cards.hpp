@@ -14,6 +14,8 @@ class SystemCard : public FabricCard {
   virtual bool prepare_to_sleep() = 0;
   /// Then becomes readable at the next event.
   virtual int fd() const = 0;
+  /// Whether only a write can show that it takes any.
+  virtual bool needs_trial() const = 0;
 };
 
 /// By thread. The control thread has none.

@@ -157,12 +157,9 @@ const char* Provider::describe_error(int error) {
 void Provider::check(long result, std::string_view action) const {
   if (result >= 0) return;
   const int error = static_cast<int>(-result);
-  fail(action, fmt::format("{}{}", describe_error(error), limit_hint(error)));
-}
-
-void Provider::fail(std::string_view action, std::string_view cause) const {
-  throw Error(Code::startup, fmt::format("cannot {} with libfabric's {} on {}: {}", action, name(),
-                                         chosen_->domain_attr->name, cause));
+  throw Error(Code::startup,
+              fmt::format("cannot {} with libfabric's {} on {}: {}{}", action, name(),
+                          chosen_->domain_attr->name, describe_error(error), limit_hint(error)));
 }
 
 }  // namespace landfall

@@ -32,7 +32,6 @@ class Provider {
   static const char* describe_error(int error);
   /// Throws "cannot `action`" if `result` of a call to libfabric is an error.
   void check(long result, std::string_view action) const;
-  [[noreturn]] void fail(std::string_view action, std::string_view cause) const;
 
  private:
   std::unique_ptr<fi_info, void (*)(fi_info*)> offers_;
