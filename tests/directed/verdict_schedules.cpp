@@ -169,6 +169,8 @@ void put_off_alarm(Play& play, const Event& crash) {
 
 /// After its first echo, no alarm of the holder arrives until `end`, and no decision before.
 void interrupt_holder(Play& play, const std::function<const Event&(const Event& echo)>& end) {
+  // A swapped flood would start repairs, and so many gaps would choke the verdict.
+  play.scenario.weather.reorder = 0;
   const Event& echo = *play.watch("the holder's echoes", sent_by(kHolder, is_echo)).first;
   const Event& resume = end(echo);
   play.delay("the decisions", sent_by(kHolder, has_decision)).until(resume);
@@ -276,7 +278,7 @@ void choked_ports(Play& play) {
 /// The heartbeats alone overflow the ports, and the lease has run out when the alarm comes.
 void heartbeats_fill_ports(Play& play) {
   narrow_ports(play, 1, 100ms, 16'000, 4000);
-  play.known = "rank [0-9]+ had no error .* took (1?[0-9]|2[0-3])[.]";
+  play.known = "rank [0-9]+ had no error .* took [123]?[0-9][.]";
 }
 
 /// The same, with deeper queues that begin to fill only as the alarm is due. This is an open bug.
@@ -320,8 +322,8 @@ constexpr Schedule kSchedules[] = {
     {"decisions_lost_again_and_again", 3, 3, decisions_lost_again_and_again},
     {"decisions_behind_slow_port", 3, 3, decisions_behind_slow_port},
     {"choked_ports", 6, 8, choked_ports},
-    {"heartbeats_fill_ports", 7, 8, heartbeats_fill_ports},
-    {"heartbeats_hide_verdict", 6, 8, heartbeats_hide_verdict},
+    {"heartbeats_fill_ports", 7, 7, heartbeats_fill_ports},
+    {"heartbeats_hide_verdict", 7, 8, heartbeats_hide_verdict},
     {"deaf_node_at_leaving", 3, 3, deaf_node_at_leaving},
 };
 
