@@ -30,10 +30,16 @@ const std::vector<OpenFile>& inherited = *new std::vector([]() noexcept {
 }  // namespace
 
 std::vector<OpenFile> list_open_files() {
+  std::vector<int> all;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/thread-self/fd"))
+    all.push_back(std::stoi(entry.path().filename()));
+  return list_open_files(all);
+}
+
+std::vector<OpenFile> list_open_files(const std::vector<int>& descriptors) {
   std::vector<OpenFile> files;
   const long limit = ::sysconf(_SC_OPEN_MAX);  // Valgrind keeps its own above it.
-  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/thread-self/fd")) {
-    const int descriptor = std::stoi(entry.path().filename());
+  for (const int descriptor : descriptors) {
     struct stat file {};
     if (descriptor < limit && (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
         ::fstat(descriptor, &file) == 0) {

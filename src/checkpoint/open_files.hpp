@@ -21,6 +21,8 @@ struct OpenFile {
 };
 
 std::vector<OpenFile> list_open_files();
+/// Only those among `descriptors`.
+std::vector<OpenFile> list_open_files(const std::vector<int>& descriptors);
 /// Whether it is a regular file with a name, other than standard output and error.
 bool is_output_file(const struct stat& file);
 /// Whether it belongs to whoever started the program, to the system or to Landfall.

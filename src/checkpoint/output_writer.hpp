@@ -19,9 +19,11 @@ struct OutputWriter {
   std::function<bool()> is_alive{};
   bool can_cut = true;
   FileId file{};
+  std::string path{};  ///< A later file may have the same inode.
 
   bool writes_to(const OpenFile& open) const {
-    return open.id == file && (descriptor < 0 || descriptor == open.descriptor) &&
+    return open.id == file &&
+           (descriptor < 0 ? path == path_of(open.descriptor) : descriptor == open.descriptor) &&
            (!is_alive || is_alive());
   }
 };

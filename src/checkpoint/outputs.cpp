@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <utility>
@@ -25,6 +26,28 @@ auto version_of(const struct stat& file) {
   return std::tuple(id_of(file), file.st_size, file.st_mtim.tv_sec, file.st_mtim.tv_nsec);
 }
 
+/// It may list others too.
+std::vector<OpenFile> list_files_of(const std::vector<OutputWriter>& writers) {
+  std::vector<int> descriptors;
+  for (const OutputWriter& writer : writers) {
+    if (writer.descriptor < 0) return list_open_files();
+    descriptors.push_back(writer.descriptor);
+  }
+  return list_open_files(descriptors);
+}
+
+void sync_closed(const Path& path) {
+  sync_path(path);
+  // Fortran's CLOSE and the destructor of a stream hide that they have failed.
+  struct statvfs disk {};
+  if (::statvfs(path.c_str(), &disk) == 0 && disk.f_blocks != 0 && disk.f_bavail == 0) {
+    throw Error(Code::startup,
+                fmt::format("finds the disk of {} full, which may have cut that file short as it "
+                            "was closed: {}",
+                            path.native(), std::generic_category().message(ENOSPC)));
+  }
+}
+
 std::string advise(detail::Language language, const std::string& path) {
   const auto both = [](std::string_view registers, std::string_view waives) {
     return fmt::format(
@@ -33,7 +56,8 @@ std::string advise(detail::Language language, const std::string& path) {
         registers, waives);
   };
   if (language == detail::Language::fortran) {
-    return both("`call lf_register_output(job, unit)`",
+    return "If the program only reads it, open it with action=\"read\". " +
+           both("`call lf_register_output(job, unit)`",
                 fmt::format("`call lf_waive_output(job, \"{}\")`", path));
   }
   if (language == detail::Language::c) {
@@ -62,9 +86,9 @@ void Outputs::add(const Path& path, std::optional<OutputWriter> writer) {
   if (writer && writer->descriptor >= 0) ::fstat(writer->descriptor, &found);
   if (writer) {
     writer->file = id_of(found);
+    writer->path = path;
     std::erase_if(writers_, [&](const OutputWriter& old) {
-      return old.descriptor == writer->descriptor &&
-             (old.descriptor >= 0 || old.file == writer->file);
+      return old.descriptor == writer->descriptor && (old.descriptor >= 0 || old.path == path);
     });
     writers_.push_back(*writer);
   }
@@ -133,8 +157,7 @@ void Outputs::reposition(const Path& path, FileId before, std::uint64_t position
 }
 
 void Outputs::flush_if(const std::function<bool(const OutputWriter&)>& is_wanted) {
-  if (writers_.empty()) return;
-  const std::vector<OpenFile> open = list_open_files();
+  const std::vector<OpenFile> open = list_files_of(writers_);
   const auto find_open = [&](const OutputWriter& writer) {
     return std::ranges::find_if(open, [&](const OpenFile& each) { return writer.writes_to(each); });
   };
@@ -168,7 +191,7 @@ Fields Outputs::measure() {
   const std::scoped_lock lock(mutex_);
   has_begun_ = true;
   if (files_.empty() && saved_.empty() && owner_.home == 0) return {};
-  const std::vector<OpenFile> open = files_.empty() ? std::vector<OpenFile>() : list_open_files();
+  const std::vector<OpenFile> open = list_files_of(writers_);
   Fields fields{std::to_string(owner_.lineage)};
   const auto save = [&](const Saved& each) {
     fields.insert(fields.end(), {each.absolute, each.relative, std::to_string(each.length)});
@@ -182,7 +205,7 @@ Fields Outputs::measure() {
     if (can_return_ && file.is_active) {
       // Closing another descriptor would end the program's locks.
       if (is_open) checked(::fdatasync(own->descriptor), "sync " + path.native());
-      if (!is_open) sync_path(path);
+      if (!is_open) sync_closed(path);
       if (id_of(now) != id_of(file.synced)) sync_path(path.parent_path());
     }
     file.synced = now;
@@ -234,6 +257,8 @@ void Outputs::rewind(const std::optional<Fields>& checkpoint) {
   has_begun_ = true;
   saved_.clear();
   const Fields fields = checkpoint.value_or(Fields());
+  // A release that saved no lengths may have written beyond any note.
+  if (checkpoint && fields.empty()) owner_.home = 0;
   if (!fields.empty()) owner_.lineage = std::stoull(fields[0]);
   for (std::size_t at = 1; at + 2 < fields.size(); at += 3)
     saved_.push_back({fields[at], fields[at + 1], std::stoull(fields[at + 2])});

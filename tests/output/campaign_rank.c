@@ -1,5 +1,6 @@
-/* The model of test_campaign.py. It works in shifts, handles SIGTERM as the manual advises, and
-   writes its result in three parts after leaving. At each moment it looks for a trap. */
+/* The model of test_campaign.py. It works in shifts, handles SIGTERM as the manual advises, appends
+   to a series, and writes its result in three parts after leaving. At each moment it looks for a
+   trap. */
 
 #include <landfall/landfall.h>
 #include <signal.h>
@@ -58,6 +59,19 @@ static void write_result(uint64_t sum) {
   result = file;
 }
 
+/* Odd ranks write through a buffer that ends within a line. */
+static FILE* open_series(lf_job* job) {
+  static char buffer[5];
+  char* name = NULL;
+  if (asprintf(&name, "series.%d", lf_rank(job)) < 0) abort();
+  FILE* series = fopen(name, "a");
+  if (series == NULL) abort();
+  free(name);
+  if (lf_rank(job) % 2 == 1) setvbuf(series, buffer, _IOFBF, sizeof buffer);
+  check(lf_register_output(job, series));
+  return series;
+}
+
 int main(void) {
   signal(SIGTERM, note_signal);
   atexit(end_result);
@@ -69,14 +83,17 @@ int main(void) {
   check(lf_join(&job));
   check(lf_before_checkpoint(job, pass_checkpoint, &step, NULL));
   const bool speaks = lf_rank(job) == 0;
+  FILE* series = lf_rank(job) == 0 ? open_series(job) : NULL;
   pass("restore");
   check(lf_restore(job, &step, &state, 1, NULL));
+  if (series == NULL) series = open_series(job);
   if (speaks) fprintf(stderr, "restored %lu\n", step);
   for (int32_t stops = 0; step < kSteps && !stops;) {
     if (++step % kShift == 4) pass("step");
     sum += step;
     check(lf_allreduce(lf_world(job), &sum, 1, LF_U64, LF_SUM));
     if (speaks) printf("step %lu sum %lu\n", step, sum);
+    fprintf(series, "step %lu sum %lu\n", step, sum);
     stops = is_told || step % kShift == 0;
     check(lf_allreduce(lf_world(job), &stops, 1, LF_I32, LF_MAX));
     check(lf_checkpoint(job, step, &state, 1));

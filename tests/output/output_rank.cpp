@@ -117,6 +117,7 @@ int main(int count, char** words) try {
       {"waive", [&](Text path) { job.waive_output(path); }},
       {"put", [&](Text line) { file->put(line + '\n'); }},
       {"flush", [&](Text) { file->flush(); }},
+      {"clear", [&](Text) { file->stream.clear(); }},
       {"close", [&](Text) { file.reset(); }},
       {"keep_format",
        [&](Text) { file->stream.copyfmt(std::ostringstream().copyfmt(file->stream)); }},

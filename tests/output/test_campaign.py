@@ -28,6 +28,10 @@ def sum_at(step):
     return (sum_at(step - 1) + step) * RANKS if step else 0
 
 
+def series_to(last):
+    return "".join(f"step {step} sum {sum_at(step)}\n" for step in range(1, last + 1))
+
+
 class Campaign(HostsTest):
     def signal_all(self, pids, *numbers):
         for number in numbers:
@@ -121,6 +125,10 @@ class Campaign(HostsTest):
                 if word != "step":
                     confirmed = max(confirmed, step)
             self.assertLessEqual(set(range(1, confirmed + 1)), printed, "lost output" + told)
+            series = [file.read_text() for file in self.folder.glob("series.*")]
+            for text in series:
+                self.assertTrue(series_to(STEPS).startswith(text), f"a wrong {text}" + told)
+                self.assertTrue(text.startswith(series_to(kept)), f"a short {text}" + told)
             if all(fault != "blackout" for fault, _, _ in struck):
                 kept = confirmed
             if all(fault in SURVIVABLE and moment in IN_THE_JOB for fault, moment, _ in struck):
@@ -130,6 +138,7 @@ class Campaign(HostsTest):
                 results = [file.read_text() for file in self.folder.glob("result.*")]
                 self.assertEqual(results, [f"sum {sum_at(STEPS)} end\n"] * RANKS,
                                  "finished without its results" + told)
+                self.assertEqual(series, [series_to(STEPS)] * RANKS, "a short series" + told)
                 return
             self.assertNotEqual(job.finish(), 0, "status 0 without a mark" + told)
             if job.finish() == STOPPED:
@@ -143,7 +152,7 @@ class Campaign(HostsTest):
         for seed in range(first, last + 1):
             disk = tempfile.mkdtemp(dir="/dev/shm")  # A crowded machine's disk may stall.
             self.addCleanup(shutil.rmtree, disk)
-            for file in self.folder.glob("result.*"):
+            for file in [*self.folder.glob("result.*"), *self.folder.glob("series.*")]:
                 file.unlink()
             self.run_to_the_end(seed, disk)
 

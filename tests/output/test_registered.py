@@ -3,11 +3,13 @@
 import os
 import shutil
 import signal
+from pathlib import Path
 
 from harness import BIN, LANDFALL, LaunchTest, environment_of, main, wait_for
 
 RANK = BIN / "output_rank"
 KINDS = ("ofstream", "a", "FILE_at_start", "fd", "fd_at_start", "hook")
+OLD_CHECKPOINT = Path(__file__).parent / "without-lengths"
 WITH_FOLDER = "--job sea --checkpoint-dir saved"
 
 
@@ -113,6 +115,16 @@ class Losses(OutputTest):
                            "run_to=150 flush free_disk run_to=200", series(200), kind)
                 self.assertRegex(self.started[-1].text, f"from step 100: .*cannot flush .*/{kind}")
 
+    def test_so_does_a_long_one_that_leaves_nothing_in_the_buffer(self):
+        line = "x" * (1 << 16)
+        self.gives(f"restore open=ofstream:out register save#0 fill_disk#0 put={line} free_disk "
+                   "save", line + "\n")
+        self.assertIn("out: an earlier write has failed", self.started[-1].text)
+
+    def test_one_that_the_program_has_dealt_with_ends_nothing(self):
+        self.gives(f"restore open=ofstream:out register fill_disk put={'x' * (1 << 16)} free_disk "
+                   "clear put=1 save", "1\n", restarts=0)
+
     def test_a_write_that_failed_before_the_file_was_registered_counts(self):
         job = self.model("restore open=ofstream:out fill_disk put=1 flush free_disk register save")
         self.fails(job, "cannot flush", "an earlier write has failed")
@@ -121,6 +133,15 @@ class Losses(OutputTest):
         job = self.model("open=a:out register save fill_disk put=1 flush free_disk", WITH_FOLDER)
         self.assertNotEqual(job.finish(), 0)
         self.assertRegex(job.text, "cannot flush .*/out: an earlier write has failed")
+
+    def test_so_does_one_that_a_destructor_hides_on_a_full_disk(self):
+        job = self.start("unshare", "--map-root-user", "--mount", "sh", "-c",
+                         "mkdir disk; mount -t tmpfs -o size=16k none disk || exit 77; "
+                         f"exec {LANDFALL} run {WITH_FOLDER} -- {RANK} restore "
+                         "open=ofstream:disk/out register put=" + "x" * 20000 + " close save")
+        if job.finish() == 77:
+            self.cannot_run("no mount namespace")
+        self.fails(job, "disk/out full")
 
     def test_a_file_that_a_restart_has_erased_fails_the_run(self):
         self.is_refused("restore open=w:out register run_to=150 kill", "finds 0 bytes in",
@@ -202,6 +223,13 @@ class Folders(OutputTest):
         self.stop_at(50)
         self.assertIn("are moved to", self.resume())
         self.assertEqual(self.read("out.cut-1"), series(50))
+
+    def test_a_checkpoint_without_lengths_cuts_nothing(self):
+        self.stop_at(50)  # It leaves a note, by which the file would be cut to nothing.
+        shutil.rmtree(self.folder / "saved")
+        shutil.copytree(OLD_CHECKPOINT, self.folder / "saved")
+        self.succeeds(self.model("restore open=a:out register put=51", WITH_FOLDER))
+        self.assertEqual(self.read(), series(51))
 
     def test_what_another_run_has_appended_is_set_aside(self):
         self.stop_at(100)
