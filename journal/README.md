@@ -99,7 +99,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [one-command](one-command.md) | A deputy on each host starts its launcher, and the job ends with the command. | |
 | [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |
 | [first-start](first-start.md) | Launchers that are started by hand need a folder or the word that there is none, and equal commands. | |
-| [output-at-checkpoints](output-at-checkpoints.md) | A checkpoint goes on reading libgfortran's records, and hooks flush the rest. | |
+| [output-at-checkpoints](output-at-checkpoints.md) | A program registers its output files. Checkpoints sync them, and a restore cuts them back. | |
 | [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |
 
 ## Interfaces and tools

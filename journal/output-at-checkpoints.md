@@ -1,5 +1,75 @@
 # Output at a checkpoint
 
+## Why files are registered
+
+The [first design](#the-first-design) flushed every buffer that it could find. An independent tester (a model) then lost output with status 0 in the two plainest ways:
+one kill left 200 of 1,000 steps in an `ofstream`, and a power cut left 40 of 100 records in the manual's own recipe.
+We had rejected a list from the program, since a program without one would lose output in silence. That was wrong: `/proc/self/fd` shows what is missing from the list, so the checkpoint can refuse.
+
+No rank had a file of MPI's open for writing, other than in `/dev/shm`, under Open MPI 4 and 5 (also with UCX) and MPICH 4 and 5, with windows open, under their launchers and ours.
+Only MPICH 5's was not deleted. So that folder is exempt, and no variable for waiving was needed.
+
+## Files that no checkpoint knows
+
+A restart before the first checkpoint, and a file that is first opened after one, need a length that no checkpoint has. Such a file may hold a header, or a user's older data.
+
+| Option | Outcome |
+|---|---|
+| Cut it to nothing | It erases older data in silence. |
+| Leave it | Records are repeated. |
+| Refuse a file that is not empty, or move it aside | It needs no state, but a header that was written before registering looks the same, and no run could append. |
+| Keep the length in the launchers | It is lost with them, and would need their agreement. |
+| Keep it in the checkpoints' folder | There may be none, or it may be stalled. |
+| An extended attribute | NFS 3 and older tmpfs have none. |
+| **A note in `.landfall`, beside the file** | It is wherever the file is. It costs three syncs as the file is registered, and leaves a hidden folder. |
+
+A note must not let a later run cut a finished run's output. So it names a lineage, which a run draws as it begins and its checkpoints hand on.
+A run that dies before any checkpoint is on disk hands on nothing, and its successor looks just like a user who has emptied the folder to begin again. Both get a cut file, and the rest in `PATH.cut-1`.
+That is the general rule: bytes are dropped only if the note says that this lineage, rank and path wrote them.
+The note also shows two ranks that register one file. Both may read it before either writes, so each checkpoint reads it again.
+
+## Syncing
+
+We first meant to leave all syncs to the writer. But a checkpoint in memory outlives a machine, and that machine's cache of NFS does not, so the spare would find the file too short.
+So the rank syncs its registered files before the checkpoint is confirmed. That is also the only way to learn of a full NFS server.
+Files that were closed are unknown, so the writer calls `syncfs` before its part. `sync` would wait for every mount of the machine, dead ones too.
+
+A checkpoint of one rank without arrays, under `--max-restarts`, on ext4 on a busy virtual machine. Each is the range of three medians of 101.
+
+| | No other descriptors | 4,000 |
+|---|--:|--:|
+| No file | 0.3 to 1.5 ms | 14 ms |
+| A registered file that has grown by 1,000 bytes | 0.8 to 3.8 ms | 26 to 30 ms |
+
+The first version listed all descriptors three times, and took 37 ms in the last case. Now only hooks need more than one listing.
+
+## Fencing
+
+A replaced rank may wake and write. Cutting in place would leave it a descriptor of the live file.
+
+| Option | Outcome |
+|---|---|
+| A segment for each attempt | No copy, but the program's file is whole only after somebody joins them, and the first segment stays open to the old rank. |
+| A lock | It is advisory. |
+| Always a new inode | Each restart copies all output. |
+| **A new inode, unless the note's process is dead on this machine** | A restart in place copies nothing. `dup3` puts the new inode under the program's open streams. |
+
+**What cannot be prevented.** Pause a rank just before its own `open` of a path, replace its machine, and let the new attempt write that file. The rank wakes, and its next instruction is that call.
+No other process of its machine is sure to run first, and none of Landfall's code lies between. The file server sees the same user, path and flags as from the new attempt, which must be allowed to open it.
+So it succeeds. Only a name that differs by attempt, or a file server that evicts the client, tells the two apart, and the first is the program's choice.
+The same holds for [a rank that is freed by SIGCONT](bugs/sigcont-frees-replaced-ranks.md), and for a script.
+An uncut file keeps its inode, since its library may map or lock it, and other ranks have it open.
+
+## Streams that die
+
+A list of pointers would dangle. A C++ stream tells of its end through `register_callback`, and a `FILE*` is looked up in glibc's list before each use. A hook runs only while its path is open.
+A C++ stream that is moved takes its callbacks along and tells nobody. We found no way to follow it, so that is a rule.
+
+# The first design
+
+All below is history, but for the hooks.
+
+
 ## The problem
 
 A restart does not repeat the steps before its checkpoint, so a checkpoint flushes all Fortran units, whichever language calls it.

@@ -14,15 +14,12 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocked a PE's last flush |
 | [cold-start-overhead](cold-start-overhead.md) | A cold start on a long path sends over 10% more datagrams than blocks |
 | [coordinators-hold-both-copies](coordinators-hold-both-copies.md) | Two coordinators could hold both copies of a piece |
-| [cout-without-badbit-hides-lost-output](cout-without-badbit-hides-lost-output.md) | A parted `std::cout` can lose output without becoming bad |
 | [create-from-group-fails-under-landfall-run](create-from-group-fails-under-landfall-run.md) | Open MPI 5's `MPI_Comm_create_from_group` fails under `landfall run` |
-| [cut-off-leaver-writes-beside-successor](cut-off-leaver-writes-beside-successor.md) | A cut-off program that has left its job can write beside its successor |
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can be late |
 | [dead-local-disk-loses-machine](dead-local-disk-loses-machine.md) | A machine whose `/var/tmp` had failed was lost at the next restart |
 | [dropped-plan-in-two-rounds-ends-job](dropped-plan-in-two-rounds-ends-job.md) | A dead link ends the job after a dropped plan whose vote has two rounds |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
-| [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
 | [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
 | [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s |
 | [fixed-ports-collide-behind-a-gap](fixed-ports-collide-behind-a-gap.md) | Under `--port`, a job collided with a later one once an earlier one had left |
@@ -62,7 +59,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [notes-pile-up](notes-pile-up.md) | Runs that had ended left notes in `/var/tmp` |
 | [only-launchers-watch-plain-mpi](only-launchers-watch-plain-mpi.md) | Only the launchers watch an MPI program without the preload |
 | [other-users-call-ends-job-without-mpi](other-users-call-ends-job-without-mpi.md) | Another user's empty call to MPI's port ended a job that used no MPI |
-| [output-lost-before-join-is-not-seen](output-lost-before-join-is-not-seen.md) | A checkpoint does not see output that a runtime dropped before the join |
 | [own-handler-hangs-in-mpi-call](own-handler-hangs-in-mpi-call.md) | Under `mpirun`, ranks with their own error handler hang in MPI's calls after a cut |
 | [pair-does-not-outlive-reboot](pair-does-not-outlive-reboot.md) | A job of two nodes did not outlive the reboot of one |
 | [paused-rank-not-named-on-long-path](paused-rank-not-named-on-long-path.md) | On a path of over a second, the error for a paused rank may name only its node |
@@ -72,14 +68,12 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [pmix-join-waits-30-s-for-a-rank-that-left](pmix-join-waits-30-s-for-a-rank-that-left.md) | Under `mpirun`, a join waited 30 s for a rank that had exited |
 | [put-races-with-mprotect-and-kills-pe](put-races-with-mprotect-and-kills-pe.md) | A put that raced with its target's `mprotect` could kill that PE |
 | [read-only-disk-erases-vote-and-trace](read-only-disk-erases-vote-and-trace.md) | A successor on a read-only disk erased its vote and trace |
-| [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
 | [restored-checkpoint-disowns-earlier-copies](restored-checkpoint-disowns-earlier-copies.md) | After a restore, the earlier copies of a checkpoint did not count |
 | [resumed-launcher-holds-back-errors](resumed-launcher-holds-back-errors.md) | After a suspension, one silent launcher held back all errors for 6 s |
 | [rounds-end-job-under-address-limit](rounds-end-job-under-address-limit.md) | Under `ulimit -v`, a preloaded call in rounds can end the job instead of failing alone |
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lost their output |
 | [shmem-thread-loses-buffered-output](shmem-thread-loses-buffered-output.md) | A PE with another thread lost its Fortran and `ofstream` output |
-| [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
 | [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
 | [stale-trace-refuses-run-after-success](stale-trace-refuses-run-after-success.md) | A trace on a read-only disk refused the run after a success |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
@@ -92,13 +86,21 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
 | [waiting-rank-undoes-affinity](waiting-rank-undoes-affinity.md) | A waiting rank can undo a new affinity |
-| [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [woken-node-passes-step-that-failed](woken-node-passes-step-that-failed.md) | A machine that woke from a pause passed a barrier that had failed on all others |
 
 ## Fixed
 
 | Entry | Bug |
 |---|---|
+| [power-cut-fills-output-with-zeros](power-cut-fills-output-with-zeros.md) | A power cut filled output with zeros |
+| [restart-leaves-hole-in-ofstream](restart-leaves-hole-in-ofstream.md) | A restart left a hole in a `std::ofstream` |
+| [output-lost-before-join-is-not-seen](output-lost-before-join-is-not-seen.md) | A checkpoint does not see output that a runtime dropped before the join |
+| [cout-without-badbit-hides-lost-output](cout-without-badbit-hides-lost-output.md) | A parted `std::cout` can lose output without becoming bad |
+| [filter-on-lost-machine-loses-output](filter-on-lost-machine-loses-output.md) | A filter on a lost machine loses output from before a confirmed checkpoint |
+| [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
+| [cut-off-leaver-writes-beside-successor](cut-off-leaver-writes-beside-successor.md) | A cut-off program that has left its job can write beside its successor |
+| [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
+| [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see was saved and sent as an address |
 | [shared-buffer-is-scrambled-above-16-mib](shared-buffer-is-scrambled-above-16-mib.md) | One array as both buffers of a large MPI call was scrambled |
 | [device-memory-crashes-rank](device-memory-crashes-rank.md) | A pointer to a GPU's memory ended the rank with SIGSEGV |

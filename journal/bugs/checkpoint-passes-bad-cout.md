@@ -15,3 +15,5 @@
 **Cost.** A program that goes on after such an error must clear the stream.
 
 **Test.** `restart.dropped.Cxx`.
+
+**Since then** the watch is gone, and `std::cout` is a log. `restart.registered.Losses` has the same cases for a registered stream.

@@ -1,7 +1,5 @@
 # A cut-off program that has left its job can write beside its successor
 
-**Open without `--checkpoint-dir` or `LANDFALL_RERUN=on`.** With either, it is [paused](replaced-rank-overwrites-new-output.md).
-
 **Found by** the author of that fix (a model).
 
 **How it shows.** A machine is cut off while its rank writes the results of a first job. The others fail to form a second, and restart on a spare. The old rank writes on.
@@ -15,4 +13,6 @@ On a lasting cut, the only results would then wait without end. That has not bee
 
 A filter, as in `./model | sort`, is spared for the same reason. The first version killed it once its program had exited, as a tester (a model) found by reading.
 
-**Test.** `known.cut-off-leaver-writes-beside-successor`, and `restart.leavers.LongCuts` for the second run.
+**Closed.** Since files are [registered](../output-at-checkpoints.md#fencing), it cannot write to one that it has open. A file that it opens anew cannot be protected. It is [a rule of the manual](../../docs/output.md#a-machine-that-was-replaced).
+
+**Test.** `restart.leavers.LongCuts` and `restart.registered.Replacements`.

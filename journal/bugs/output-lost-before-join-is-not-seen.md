@@ -1,7 +1,5 @@
 # A checkpoint does not see output that a runtime dropped before the join
 
-**Open in part.** The watches of [`std::cout`](checkpoint-passes-bad-cout.md) and of [libgfortran](checkpoint-passes-what-libgfortran-dropped.md) leave this.
-
 **Found by** a developer (a model).
 
 **How it shows.** The disk is full before the program joins, and has room again when it does. The first checkpoint is confirmed over the hole. So it is if a static libgfortran has closed the unit since.
@@ -15,4 +13,6 @@
 **What is left.** `std::cout` gets its buffer only in `sync_with_stdio(false)`, within `main`, so there is nothing to watch at the start. At the join, a stream that has failed and one that was muted are both bad, with bytes in the buffer.
 Also left are a libgfortran that comes by `dlopen`, a folder that the program sets itself, and the closed unit of a static libgfortran.
 
-**Test.** `restart.dropped.Fortran`, and for `std::cout` the expected failure `known.output-lost-before-join-is-not-seen`.
+**Closed.** The watches are gone. A registered stream's state shows an earlier failure, whenever it came, and standard output is a log.
+
+**Test.** `restart.registered.Losses`.

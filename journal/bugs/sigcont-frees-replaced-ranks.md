@@ -1,7 +1,5 @@
 # SIGCONT from outside freed ranks that their launcher had paused
 
-**Open in part.**
-
 **Found by** an independent tester (a model).
 
 **How it showed.** A replaced machine was suspended and resumed, and its rank wrote on.
@@ -16,4 +14,6 @@
 So would `ptrace`, which many sites forbid and a debugger excludes. Neither was built, since neither would make a suspended machine safe: let the suspension begin just before the launcher's pause,
 and the rank [writes as it wakes](woken-machine-appends-stale-output.md), before any code of Landfall has run. To kill the ranks in place of the pause would fail a job for a short cut.
 
-**Test.** `restart.leavers.CutLeavers`, and `known.sigcont-frees-replaced-ranks` for what is left.
+**Closed.** Since files are [registered](../output-at-checkpoints.md#fencing), it cannot write to one that it has open. A file that it opens anew cannot be protected. It is [a rule of the manual](../../docs/output.md#a-machine-that-was-replaced).
+
+**Test.** `restart.leavers.CutLeavers` and `restart.registered.Replacements`.

@@ -16,4 +16,6 @@ If a hypervisor stops every clock, the machine is in the state in which it was p
 
 **Cost.** After such a pause an error may come up to 6 s later. One comes 1 s later while the launcher alone is paused.
 
-**Test.** `restart.attempts.WokenRanks` and `restart.leavers.Sleepers`, and `known.woken-rank-writes-first` for what is left.
+**Closed.** Since files are [registered](../output-at-checkpoints.md#fencing), it cannot write to one that it has open. A file that it opens anew cannot be protected. It is [a rule of the manual](../../docs/output.md#a-machine-that-was-replaced).
+
+**Test.** `restart.attempts.WokenRanks`, `restart.leavers.Sleepers` and `restart.registered.Replacements`.
