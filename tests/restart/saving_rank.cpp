@@ -289,7 +289,9 @@ void outlast(landfall::Job& first) {
 }
 
 void take_output_step(const std::string& action, const std::string& value) {
-  if (action == "die_in_flush") {
+  if (action == "buffer") {
+    buffer_output(value);
+  } else if (action == "die_in_flush") {
     buffer_for_a_fatal_flush();
   } else if (action == "overfill") {
     buffer_beyond_a_full_disk();
@@ -415,9 +417,6 @@ void take_step(landfall::Job& job, State& state, const std::string& action,
     std::raise(std::stoi(value));
   } else if (action == "raise_if_file") {
     if (std::filesystem::exists(value)) std::raise(SIGKILL);
-  } else if (action == "buffer") {
-    job.waive_output(value);
-    buffer_output(value);
   } else if (action == "sleep") {
     std::this_thread::sleep_for(std::chrono::seconds(std::stoi(value)));
   } else if (action == "abort") {
