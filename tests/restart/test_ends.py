@@ -157,7 +157,7 @@ class Scripts(EndTest):
                          f"say=member$1 && {afterwards}")
         model.chmod(0o755)
         return self.launch(f"--nodes 2 --max-restarts 1 --checkpoint-dir {self.dir}", "sh", "-c",
-                           re.search(r"(?s)```sh\n(for m in .*?)```", manual)[1],
+                           re.search(r"```sh\n(for m in [^`]*JOB=member[^`]*)```", manual)[1],
                            env={"PATH": f"{BIN}:{os.environ['PATH']}"})
 
     def assert_all_members_run(self):

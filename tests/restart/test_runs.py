@@ -434,7 +434,8 @@ class Troubles(RunTest):
                  "--rendezvous", f"127.0.0.1:{self.port}", "--", "sh", "-c", script + " 2>&1"],
                 stdin=subprocess.DEVNULL, stderr=sink, cwd=self.folder,
                 env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_RUN_ID": "test",
-                     "PATH": os.environ["PATH"], **LAUNCHERS_BY_HAND})
+                     "LANDFALL_JOB": self.job_name, "PATH": os.environ["PATH"],
+                     **LAUNCHERS_BY_HAND})
             self.addCleanup(first.wait)
             self.addCleanup(first.kill)
             sink.write(bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
