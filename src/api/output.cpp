@@ -46,7 +46,7 @@ void keep_output(Job& job, Session& session, const char* subject,
                  const std::function<void()>& work) {
   try {
     return work();
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     const auto* const known = dynamic_cast<const Error*>(&error);
     if (known != nullptr && known->code() == Code::mismatch && session.checkpoints)
       session.checkpoints->note_refusal(error.what());

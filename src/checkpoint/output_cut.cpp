@@ -170,9 +170,12 @@ void require_length(const fs::path& path, std::uint64_t saved) {
 }
 
 std::uint64_t length_of(const fs::path& path) {
-  struct stat file {};
-  if (::stat(path.c_str(), &file) != 0 && errno != ENOENT) checked(-1, "look at " + path.native());
-  return file.st_size;
+  struct statx file {};
+  // NFS would repeat what it saw before another machine wrote.
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_SIZE, &file) != 0 &&
+      errno != ENOENT)
+    checked(-1, "look at " + path.native());
+  return file.stx_size;
 }
 
 void sync_path(const fs::path& path) {

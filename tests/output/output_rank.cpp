@@ -21,7 +21,8 @@ using Text = const std::string&;
 
 /// One of the ways to write a file.
 struct File {
-  File(Text its_kind, Text its_path) : kind(its_kind), path(its_path) {
+  File(std::string its_kind, std::string its_path)
+      : kind(std::move(its_kind)), path(std::move(its_path)) {
     if (kind == "ofstream") {
       stream.open(path, std::ios::app);
     } else if (kind == "a" || kind == "w") {

@@ -50,7 +50,8 @@ class Restarts(OutputTest):
                         self.assertEqual(self.read(f"{name}{rank}"), series(1000))
 
     def test_no_line_is_glued_to_half_a_buffer(self):
-        self.gives(f"restore open=a:out register save#0 put={'x' * 10000} kill#0", "x" * 10000 + "\n")
+        line = "x" * 10000
+        self.gives(f"restore open=a:out register save#0 put={line} kill#0", line + "\n")
 
     def test_before_the_first_checkpoint_keep_older_data_and_one_header(self):
         for start in ("restore {0} register put=header#0 put=header#1",
@@ -185,10 +186,12 @@ class Refusals(OutputTest):
 
     def test_spare_what_is_waived_closed_or_shared_uncut(self):
         (self.folder / "logs").mkdir()
-        for steps in ("waive=out open=a:out", "open=a:logs/out waive=logs/", "open=uncut:out register",
-                      "open=ofstream:out{} register close", "open=hook:out{} register close"):
+        for steps in ("waive=out open=a:out", "open=a:logs/out waive=logs/",
+                      "open=uncut:out register", "open=ofstream:out{} register close",
+                      "open=hook:out{} register close"):
             with self.subTest(steps):
-                self.succeeds(self.model(f"restore {steps} save save", "--nodes 2 --max-restarts 1"))
+                self.succeeds(self.model(f"restore {steps} save save",
+                                         "--nodes 2 --max-restarts 1"))
 
     def test_spare_what_is_not_the_programs(self):
         self.succeeds(self.launch(f"{WITH_FOLDER} --ranks-per-node 2 --timeline steps.json", "sh",
@@ -241,11 +244,12 @@ class Folders(OutputTest):
 class PowerCuts(OutputTest):
     """The power cut is a copy of a mounted image."""
 
-    def test_leave_what_was_registered_or_closed_before_a_checkpoint_on_disk(self):
+    def test_leave_what_was_registered_or_closed_before_a_checkpoint(self):
         script = f"""
             truncate -s 32M before.img && mkfs.ext4 -q before.img && mkdir disk &&
               mount -n -o loop before.img disk || exit 77
-            line() {{ cd disk; exec {LANDFALL} run --nodes 2 {WITH_FOLDER} -- {RANK} restore "$@"; }}
+            line() {{ cd disk
+              exec {LANDFALL} run --nodes 2 {WITH_FOLDER} -- {RANK} restore "$@"; }}
             (line open=a:closed{{}} put=whole open=ofstream:out{{}} register run_to=100 \\
               open=a:late{{}} put=whole close save wait_for_disk touch=../paused await=never) &
             until [ -e paused ]; do sleep 0.1; done
@@ -281,7 +285,8 @@ class Replacements(OutputTest):
         wait_for((self.folder / "written").exists, "the next attempt")
         (self.folder / "wake").touch()
         os.kill(rank, signal.SIGCONT)
-        wait_for(lambda: (self.folder / "woke").exists() or rank not in self.processes(), "the rank")
+        wait_for(lambda: (self.folder / "woke").exists() or rank not in self.processes(),
+                 "the old rank")
         (self.folder / "end").touch()
         for job in jobs[1:]:
             self.succeeds(job)
