@@ -45,7 +45,7 @@ class Ensembles(ScriptTest):
 
     def test_the_manuals_script_outlives_a_kill_between_any_two_commands(self):
         manual = (Path(__file__).parents[2] / "docs/checkpoints.md").read_text()
-        lines = re.search(r"```sh\n(for m in [^`]*LANDFALL_JOB=member[^`]*)```", manual)[1].splitlines()
+        lines = re.search(r"```sh\n(for m in [^`]*JOB=member[^`]*)```", manual)[1].splitlines()
         model = self.folder / "model"
         model.write_text(f"#!/bin/sh\n{SAVER} exit_on_error restore say=member$1 save=$1 "
                          f"$([ $1 = 2 ] && echo $FAULT) && echo $1 > result.$1.$LANDFALL_RANK")
