@@ -100,6 +100,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |
 | [first-start](first-start.md) | Launchers that are started by hand need a folder or the word that there is none, and equal commands. | |
 | [output-at-checkpoints](output-at-checkpoints.md) | A program registers its output files. Checkpoints sync them, and a restore cuts them back. | |
+| [wrong-answers-of-0.5.1](wrong-answers-of-0.5.1.md) | What became of each known wrong answer and loss: a fix, a rule, or still a bug. | |
 | [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |
 
 ## Interfaces and tools
