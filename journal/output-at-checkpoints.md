@@ -58,7 +58,9 @@ A replaced rank may wake and write. Cutting in place would leave it a descriptor
 No other process of its machine is sure to run first, and none of Landfall's code lies between. The file server sees the same user, path and flags as from the new attempt, which must be allowed to open it.
 So it succeeds. Only a name that differs by attempt, or a file server that evicts the client, tells the two apart, and the first is the program's choice.
 The same holds for [a rank that is freed by SIGCONT](bugs/sigcont-frees-replaced-ranks.md), and for a script.
-An uncut file keeps its inode, since its library may map or lock it, and other ranks have it open.
+
+**An uncut file is not fenced, and that is not proved impossible.** A new inode under an open file would part its mappings, and other ranks' descriptors, from it in silence.
+A collective call before the file is opened could copy it safely. That was not built.
 
 ## Streams that die
 
