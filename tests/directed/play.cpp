@@ -109,7 +109,7 @@ void Play::note_returns() {
 void Play::on_moment() {
   note_returns();
   for (bool has_news = true; std::exchange(has_news, false);) {
-    // Actions may add events.
+    // NOLINTNEXTLINE(modernize-loop-convert): actions may add events.
     for (std::size_t index = 0; index < events_.size(); ++index) {
       Event& event = events_[index];
       if (event.has_happened() || !event.test()) continue;
