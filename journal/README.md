@@ -116,6 +116,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [status](status.md) | Engines fetch each other's reports on request. A slow link is named by its queue, and a slow machine by measures that do not depend on the program. | |
 | [slow-rank](slow-rank.md) | A slow rank is named by its CPU time too. | |
 | [simulator](simulator.md) | The product's protocol code runs in virtual time. | |
+| [directed-schedules](directed-schedules.md) | Schedules that guard a fix are directed by events, and not pinned by a seed. | |
 | [history-checker](history-checker.md) | What real runs record, so that they can be judged. | |
 | [review-of-three-judges](review-of-three-judges.md) | Whether three loosened judges are right. | |
 | [flaky-tests](flaky-tests.md) | What made tests fail now and then, and whether the product or the test was wrong. | |

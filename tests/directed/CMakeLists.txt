@@ -88,3 +88,5 @@ schedule(deaf_node_at_leaving P6 leaving_is_published)
 # Expected failures: journal/bugs/hidden-queue.md.
 open_split(both_ways_hidden)
 open_split(heartbeats_hide_verdict)
+# Likewise: journal/directed-schedules.md.
+open_split(far_decision_lost)

@@ -110,14 +110,25 @@ void question_before_echo(Play& play) {
       .until(play.later(play.halted(kHolder), 700ms));
 }
 
+void drop_decisions_until_parting(Play& play) {
+  const Event& parting = *play.watch("the holder's last words", sent_by(kHolder, is_parting)).first;
+  play.drop("the decisions", sent_by(kHolder, has_decision)).until(parting);
+}
+
 /// The holder has nothing to wait for, and settles before it can know that no decision came
 /// through.
 void decision_lost_until_parting(Play& play) {
   draw_delay(play, 160ms, 240ms);
   sow(play, {});
-  const Event& parting = *play.watch("the holder's last words", sent_by(kHolder, is_parting)).first;
-  play.drop("the decisions", sent_by(kHolder, has_decision)).until(parting);
+  drop_decisions_until_parting(play);
   play.drop("the asker's echoes", sent_by(kAsker, is_echo));
+}
+
+/// It even settles before it has heard the asker, and so repeats nothing. This is an open bug.
+void far_decision_lost(Play& play) {
+  draw_delay(play, 600ms, 1500ms);
+  sow(play, {});
+  drop_decisions_until_parting(play);
 }
 
 /// The asker takes an unconfirmed decision and settles. All its echoes up to then are lost.
@@ -309,6 +320,7 @@ constexpr Schedule kSchedules[] = {
     {"relayed_decision", 6, 8, relayed_decision},
     {"question_before_echo", 3, 3, question_before_echo},
     {"decision_lost_until_parting", 3, 3, decision_lost_until_parting},
+    {"far_decision_lost", 3, 3, far_decision_lost},
     {"echoes_lost_until_parting", 3, 3, echoes_lost_until_parting},
     {"verdict_stands_before_echo", 3, 3, verdict_stands_before_echo},
     {"first_of_many_decisions_lost", 3, 3, first_of_many_decisions_lost},
