@@ -1,6 +1,6 @@
 #include <CLI/CLI.hpp>
-#include <regex>
 
+#include "matching.hpp"
 #include "schedules.hpp"
 
 int main(int argc, char** argv) {
@@ -28,13 +28,12 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   const directed::Schedule& schedule = *schedules.at(name);
-  const std::regex expectation(expected.empty() ? "^$" : "^" + expected);
   std::uint64_t surprises = 0;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     directed::Play play(seed, schedule.least_nodes, schedule.most_nodes);
     schedule.direct(play);
     const std::string report = play.perform(traced);
-    if (std::regex_search(report, expectation)) continue;
+    if (expected.empty() ? report.empty() : begins_like(report, expected)) continue;
     ++surprises;
     fmt::print("SURPRISE {}\n  in: {}\n  replay: {} {} --first {} --count 1 --trace\n",
                report.empty() ? "nothing failed" : report, describe(play.scenario), app.get_name(),

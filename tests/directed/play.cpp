@@ -1,8 +1,8 @@
 #include "play.hpp"
 
 #include <numeric>
-#include <regex>
 
+#include "matching.hpp"
 #include "world.hpp"
 
 namespace landfall::directed {
@@ -158,7 +158,7 @@ void Play::hold(std::function<void()> release) {
 
 std::string Play::perform(bool traced) {
   const std::string violation = sim::simulate(scenario, traced, this).violation;
-  const bool is_known = !known.empty() && std::regex_search(violation, std::regex("^P4: " + known));
+  const bool is_known = !known.empty() && begins_like(violation, "P4: " + known);
   std::string report = is_known ? "" : violation;
   for (const Event& event : events_) {
     if (!event.has_happened())
