@@ -25,6 +25,7 @@ The rule makes no code needless. Traces are what keeps a run without a folder fr
 | The same, and it restarts from memory before that | **It cut the finished run's files back to its own checkpoint.** |
 
 The wrong guess was that attempts' numbers order all writers of a file. They do only within a run. A file's note now lists the last 32 runs that a later one has gone on from, and those cannot take it back.
+A rank also checks one of its old files before it takes a new one.
 To refuse every restart of a superseded run was the alternative. It would also end runs that write nothing, and those that only failed to see a stalled folder.
 
 ## What stays a limit

@@ -15,8 +15,10 @@ namespace landfall {
 namespace {
 
 using World = std::weak_ptr<Team::State>;
+using WorldSlot = std::shared_ptr<World>;
 
-thread_local std::weak_ptr<World> next_world;
+/// It owns the object. One with a destructor would make every join wait for the loader's lock.
+thread_local WorldSlot* next_world = nullptr;
 
 /// The job outlives the step, since a Job on the stack of `main` leaves only later.
 void meet_in_finalize(Team::State& world) {
@@ -37,17 +39,17 @@ void meet_in_finalize(Team::State& world) {
 }  // namespace
 
 void note_world(const std::shared_ptr<Team::State>& world) {
-  if (const auto slot = std::exchange(next_world, {}).lock()) *slot = world;
+  if (const std::unique_ptr<WorldSlot> slot{std::exchange(next_world, nullptr)}) **slot = world;
 }
 
 }  // namespace landfall
 
-using WorldSlot = std::shared_ptr<landfall::World>;
+using landfall::WorldSlot;
 
 extern "C" LANDFALL_API void* lf_mpi_next_job() try {
-  auto* const slot = new WorldSlot(std::make_shared<landfall::World>());
-  landfall::next_world = *slot;
-  return slot;
+  const WorldSlot slot = std::make_shared<landfall::World>();
+  delete std::exchange(landfall::next_world, new WorldSlot(slot));
+  return new WorldSlot(slot);
 } catch (const std::bad_alloc&) {
   return nullptr;
 }

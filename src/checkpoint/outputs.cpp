@@ -119,6 +119,10 @@ std::optional<std::uint64_t> Outputs::take_saved(const Path& path) {
 }
 
 void Outputs::settle(const Path& path, File& file, bool may_cut) {
+  // A job that a later run has replaced learns so from its old files, and must not cut a new one.
+  const auto in_use = std::ranges::find_if(
+      files_, [](const auto& each) { return each.second.can_cut && each.second.is_active; });
+  if (can_return_ && in_use != files_.end()) require_owner(in_use->first, owner_);
   const std::optional<std::uint64_t> saved = take_saved(path);
   file.is_settled = true;
   if (!file.can_cut) return require_length(path, saved.value_or(0));

@@ -49,12 +49,12 @@ class AllNew(OutputTest):
             self.succeeds(job)
         self.assert_whole(300)
 
-    def replace_a_suspended_job(self, sequel):
+    def replace_a_suspended_job(self, sequel, more=""):
         (self.folder / "lockless").touch()  # Otherwise it would not look dead.
         old = self.start_old(sequel)
         pids = self.processes()
         self.signal_all(pids, signal.SIGSTOP)
-        for job in self.start_pair("run_to=300"):
+        for job in self.start_pair(f"run_to=300 {more}"):
             self.succeeds(job)
         (self.folder / "wake").touch()
         self.signal_all(pids, signal.SIGCONT)
@@ -67,6 +67,11 @@ class AllNew(OutputTest):
 
     def test_and_from_its_restart(self):
         self.replace_a_suspended_job("barrier kill@1")
+
+    def test_also_in_a_file_that_the_old_job_has_never_had(self):
+        opens = "close open=a:next{} register"
+        self.replace_a_suspended_job(f"{opens} put=stale", f"{opens} put=new")
+        self.assertEqual(self.read("next0"), "new\n")
 
 
 if __name__ == "__main__":
