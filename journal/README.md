@@ -109,6 +109,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 |---|---|---|
 | [pointers-in-types](pointers-in-types.md) | C++ types in which a pointer shows do not compile. | |
 | [mpi-preload](mpi-preload.md) | How the collectives of unmodified MPI programs are carried. | |
+| [fortran-output](fortran-output.md) | A registered unit is checked for gaps, and opened again after a cut. | |
 | [fortran-module](fortran-module.md) | The shape of the module. | |
 | [fortran-arguments](fortran-arguments.md) | Typed arguments, and plans only on memory that lasts. | The search for pointers and copies |
 | [openshmem-statics](openshmem-statics.md) | Static variables stay where they are, and the engine reaches them through `/proc/self/mem`. | |

@@ -96,7 +96,8 @@ class Misuse(LaunchTest):
     def test_an_unregistered_unit_is_refused_with_the_lines_to_add(self):
         job = self.run_rank("unregistered")
         self.assertNotEqual(job.finish(), 0)
-        for advice in ("call lf_register_output(job, unit)", 'call lf_waive_output(job, "data")'):
+        for advice in ("call lf_register_output(job, unit)", 'call lf_waive_output(job, "data")',
+                       'action="read"'):
             self.assertIn(advice, job.text)
 
     def test_a_unit_that_only_reads_needs_nothing(self):
