@@ -155,9 +155,13 @@ class PowerCuts(Recording, MountTest):
         # The checkpoints are on another disk, so that no sync of theirs saves the output.
         options = f"--checkpoint-dir {self.dir} --max-restarts 1"
         self.mount("mount", "-o", "loop,commit=999,noauto_da_alloc", image, work)
-        job = self.record(work, {"0-36-0": "echo waiting; sleep 999"}, options=options)
-        job.await_text("waiting")
+        job = self.record(work, {"0-30-0": "echo saved; until [ -e ../go ]; do sleep 0.05; done",
+                                 "0-36-0": "echo waiting; sleep 999"}, options=options)
+        # On its way to the disk, a checkpoint would sync the later steps too.
+        job.await_text("saved")
         wait_for(lambda: (30, "whole") in self.listing(), "the checkpoint on disk")
+        self.touch("go")
+        job.await_text("waiting")
         self.freeze(self.processes())
         disk = os.open(work, os.O_RDONLY)
         shut_down, without_flush = 0x8004587D, struct.pack("I", 2)
