@@ -50,6 +50,15 @@ struct Statement {
 /// For this thread's next checkpoint only, since the caller may be unloaded after it.
 thread_local Call offered_flush = nullptr;
 
+/// One that was left behind must end before libgfortran frees its units at exit.
+struct LogFlush {
+  ~LogFlush() { await(); }
+  bool await() const {
+    return !done.valid() || done.wait_for(std::chrono::seconds(1)) == std::future_status::ready;
+  }
+  std::future<void> done;
+};
+
 void flush_unit(Call flush, std::int32_t unit) {
   std::int32_t status = 0;
   Statement statement{.flags = Statement::kHasIostat, .unit = unit, .iostat = &status};
@@ -82,7 +91,10 @@ void flush_fortran_log() {
   const Call offered = std::exchange(offered_flush, nullptr);
   const Call flush = offered != nullptr ? offered : _gfortran_st_flush;
   if (flush == nullptr) return;
-  begin_aside([flush] { flush_unit(flush, kOutputUnit); }).wait_for(std::chrono::seconds(1));
+  thread_local LogFlush latest;
+  if (!latest.await()) return;
+  latest.done = begin_aside([flush] { flush_unit(flush, kOutputUnit); });
+  if (latest.await()) latest.done = {};
 }
 
 std::vector<std::future<void>> begin_last_fortran_flush() {

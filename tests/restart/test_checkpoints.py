@@ -9,6 +9,7 @@ import socket
 import subprocess
 import time
 from pathlib import Path
+from unittest import mock
 
 from harness import BIN, LANDFALL, LaunchTest, main, status_of, wait_for
 
@@ -588,7 +589,10 @@ class Fortran(C):
     PROGRAM = "fortran_restart"
 
     def test_the_example_resumes(self):
-        super().test_the_example_resumes()
+        # libgfortran's own CLOSE takes its locks in both orders.
+        options = os.environ.get("TSAN_OPTIONS", "") + " detect_deadlocks=0"
+        with mock.patch.dict(os.environ, TSAN_OPTIONS=options):
+            super().test_the_example_resumes()
         self.assertEqual((self.folder / "history.txt").read_text().split(),
                          [str(step) for step in range(1, 101)])
 
