@@ -125,7 +125,8 @@ class Campaign(HostsTest):
                 if word != "step":
                     confirmed = max(confirmed, step)
             self.assertLessEqual(set(range(1, confirmed + 1)), printed, "lost output" + told)
-            series = [file.read_text() for file in self.folder.glob("series.*")]
+            # Not series.0.cut-1, which is left by a run that had no checkpoint on disk.
+            series = [file.read_text() for file in self.folder.glob("series.?")]
             for text in series:
                 self.assertTrue(series_to(STEPS).startswith(text), f"a wrong {text}" + told)
                 self.assertTrue(text.startswith(series_to(kept)), f"a short {text}" + told)
