@@ -33,7 +33,7 @@ int main(int argc, char** argv) {
     directed::Play play(seed, schedule.least_nodes, schedule.most_nodes);
     schedule.direct(play);
     const std::string report = play.perform(traced);
-    if (expected.empty() ? report.empty() : begins_like(report, expected)) continue;
+    if (expected.empty() ? report.empty() : directed::begins_like(report, expected)) continue;
     ++surprises;
     fmt::print("SURPRISE {}\n  in: {}\n  replay: {} {} --first {} --count 1 --trace\n",
                report.empty() ? "nothing failed" : report, describe(play.scenario), app.get_name(),
