@@ -298,7 +298,8 @@ bool Control::awaits_news() const {
   if (is_choked() && now_ - agreement_.progressed_at() < lull + 2 * agreement_.lag()) return true;
   // Under loss the alarm may come only with the lease, which leaves less than a round trip.
   const bool was_heard = lease_.age(node_.index) < limits_.harmless;
-  if (was_heard && !agreement_.is_heard() && now_ - raised_at_ < kLongestGap) return true;
+  const bool expects_echo = was_heard && !agreement_.is_heard() && !agreement_.is_deserted(now_);
+  if (expects_echo && now_ - raised_at_ < kLongestGap) return true;
   // The floods themselves may have built a queue, and what matters may be at its end.
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =
@@ -306,6 +307,13 @@ bool Control::awaits_news() const {
   if (!is_slow()) return stalled < kLongestFloodGap + agreement_.lag();
   if (!agreement_.has_use_for_news()) return stalled < kLongestFloodGap;
   return std::min(stalled, lease_.time_without_news()) < longest_gap();
+}
+
+/// A verdict that stands is repeated only so that the others end sooner, which is no reason to make
+/// this node's error late.
+bool Control::has_no_time_to_linger() const {
+  return agreement_.is_final() && !is_slow() && !is_choked() &&
+         lease_.oldest_age() >= limits_.verdict;
 }
 
 /// Over a distance the alarm comes too late to leave time for an engine that waits for a core.
@@ -362,6 +370,8 @@ void Control::raise(const Cause& cause) {
   // The verdict would wait for a dead engine until its deadline.
   if (cause.code == Code::engine_lost) std::erase(in_touch, cause.node);
   agreement_.raise(cause, in_touch, now_);
+  for (const int contact : contacts_)
+    agreement_.expect_by(contact, now_ + limits_.starvation - lease_.time_without(contact));
   lease_.halt(cause);
 }
 
@@ -396,7 +406,8 @@ void Control::settle() {
     if (!agreement_.has_joined()) return;
     // Without an echo, this node would drop a decision that the others have taken from it.
     const bool settles =
-        (stands && (agreement_.is_left_out() || !awaits_echo())) || age >= limits_.verdict;
+        ((stands || has_no_time_to_linger()) && (agreement_.is_left_out() || !awaits_echo())) ||
+        age >= limits_.verdict;
     // An engine that is heard drops no decision. Its ranks need them if it is late at the deadline.
     if (settles ||
         (is_near_deadline_ && agreement_.is_heard() && !std::exchange(has_published_, true)))

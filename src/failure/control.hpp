@@ -65,6 +65,7 @@ class Control {
   bool has_lost_patience() const;
   bool awaits_echo() const;
   bool awaits_news() const;
+  bool has_no_time_to_linger() const;
   Duration longest_gap() const;
   Duration verdict_age() const;
   int alarm_mtu() const;

@@ -100,6 +100,12 @@ void VerdictSender::on_stall(Duration time) {
   if (has_lost_steps_) pace_.on_stall(time);
 }
 
+bool VerdictSender::sees_loss() const {
+  return std::ranges::any_of(contacts_, [](const auto& entry) {
+    return entry.second.is_lossy && entry.second.newest.is_last == 0;
+  });
+}
+
 void VerdictSender::flood_soon() {
   if (!pace_.is_choked()) flood_at(last_flood_ + kShortestFloodGap);
 }

@@ -53,6 +53,8 @@ class VerdictSender {
   /// Tells all contacts that this node has settled.
   void withdraw(const Verdict& verdict, const Send& send);
 
+  /// Whether a flood to or from a contact that has yet to settle has been lost.
+  bool sees_loss() const;
   Time deadline() const { return next_flood_; }
   const FloodPace& pace() const { return pace_; }
 

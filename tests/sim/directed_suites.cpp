@@ -50,6 +50,27 @@ void run_late_echo(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   play(scenario);
 }
 
+void run_latest_echo(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_late_echo(seed, dice, [&](Scenario scenario) {
+    scenario.weather.delay = 5ms;
+    scenario.weather.control_stall = 100ms;
+    scenario.faults[1].after = 2950ms;
+    scenario.faults[1].length = 1660ms + dice.up_to(70ms);
+    return play(scenario);
+  });
+}
+
+void run_returning_engine(std::uint64_t seed, Dice& dice, const Player& play) {
+  run_late_echo(seed, dice, [&](Scenario scenario) {
+    scenario.weather.control_stall = 100ms;
+    Fault& fault = scenario.faults[1];
+    if (dice.chance(0.3)) fault.type = dice.one_of({Type::cut_node, Type::pause_node});
+    fault.after = 2500ms + dice.up_to(1s);
+    fault.length = 4100ms + dice.up_to(700ms) - fault.after;
+    return play(scenario);
+  });
+}
+
 void run_lost_in_turn(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_job(dice, 3, 3);
   scenario.faults = {{.type = Type::crash_node, .rank = 0, .armed_by = dice.between(0, 1)},
@@ -74,7 +95,6 @@ void run_started_plan_dropped(std::uint64_t /*seed*/, Dice& dice, const Player& 
   scenario.longest_think = 100us;
   scenario.plan_starter = dice.between(0, scenario.ranks() - 1);
   scenario.starts_plan_first = true;
-  scenario.calls_end_needs = true;
   const int other = (scenario.node_of[scenario.plan_starter] + dice.between(1, nodes - 1)) % nodes;
   scenario.faults = {{.type = Type::pause_rank, .length = 1us},
                      {.type = Type::cut_link_one_way,

@@ -10,6 +10,10 @@ namespace landfall::sim {
 void run_slices(std::uint64_t seed, Dice& dice, const Player& play);
 /// A node falls silent, and a second engine is paused from before the alarm until the deadline.
 void run_late_echo(std::uint64_t seed, Dice& dice, const Player& play);
+/// The same, but the echo comes as the wait for it ends, and engines wait for cores.
+void run_latest_echo(std::uint64_t seed, Dice& dice, const Player& play);
+/// Likewise, but the second node is paused or cut off, and returns at any time around the alarm.
+void run_returning_engine(std::uint64_t seed, Dice& dice, const Player& play);
 /// The last of three nodes loses the other two, over 2 s apart.
 void run_lost_in_turn(std::uint64_t seed, Dice& dice, const Player& play);
 /// A member starts a plan, a link from its node dies, and the others then drop that plan.

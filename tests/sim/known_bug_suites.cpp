@@ -11,16 +11,6 @@ void play_control(const Scenario& scenario, const Player& play) try {
   throw Violation("in the control: {}", violation.what());
 }
 
-void run_latest_echo(std::uint64_t seed, Dice& dice, const Player& play) {
-  run_late_echo(seed, dice, [&](Scenario scenario) {
-    scenario.weather.delay = 5ms;
-    scenario.weather.control_stall = 100ms;
-    scenario.faults[1].after = 2950ms;
-    scenario.faults[1].length = 1660ms + dice.up_to(70ms);
-    return play(scenario);
-  });
-}
-
 void run_lossiest_verdict(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   Scenario scenario = draw_job(dice, 3, 3);
   scenario.work = Scenario::Work::sums_of_a_pair;

@@ -9,8 +9,6 @@ namespace landfall::sim {
 /// For a scenario without the bug's trigger. Its violations pass for no known bug.
 void play_control(const Scenario& scenario, const Player& play);
 
-/// As run_late_echo, but the echo comes as the wait for it ends, and engines wait for cores.
-void run_latest_echo(std::uint64_t seed, Dice& dice, const Player& play);
 /// A node falls silent beside 200 open sums, on a path of 140 ms that loses 40%.
 void run_lossiest_verdict(std::uint64_t seed, Dice& dice, const Player& play);
 /// As run_growing_queue, but a harmless pause strikes as the queue forms.
