@@ -6,7 +6,7 @@
 
 | Schedule | Bound | The last error | Cause |
 |---|---|---|---|
-| `shallow_verdict` 163 and 238, at 1 Mbit/s | The manual's 7 s | 7.57 and 7.04 s | The port's queue of 32 ms is too short to count as overflowing. In 163, all nodes go on repairing at full pace, and nine in ten large datagrams are dropped. |
+| `shallow_verdict` 163 and 238, at 1 Mbit/s | 7 s. The manual now says 7.6. | 7.57 and 7.04 s | The port's queue of 32 ms is too short to count as overflowing. In 163, all nodes go on repairing at full pace, and nine in ten large datagrams are dropped. |
 | `choked_verdict_24` 508 | 15 s | 16.8 s | Since [a fix for P6](avoidable-splits-under-loss.md), sparse arrivals show a queue, and the verdict waits for it. |
 | `dying_in_overflow` 170 | 5.2 s | 5.52 s | The alarm comes only with the lease, and the verdict must cross a queue of 0.5 s. The judge adds no queue of a shared link to the 5 s. |
 
