@@ -80,6 +80,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [lease](lease.md) | A lease holds the 5 s, and the verdict waits for slow nodes. | |
 | [agreed-verdict](agreed-verdict.md) | A verdict that a majority has agreed binds on any network, and its repairs are paced. | |
 | [choked-verdict](choked-verdict.md) | Behind a port that overflows, the verdict clocks itself, and sends decisions only on request. | |
+| [needed-links](needed-links.md) | The simulator asks for no error in a job at rest, and allows none. | |
 | [silence](silence.md) | Silence counts from end to end, by a detector's rules. | By lease |
 | [deadlock](deadlock.md) | A job in which everybody waits is ended. | |
 | [restart](restart.md) | Launchers hold the checkpoints, and agree on each attempt. | Its rule that K + 1 must remember, by [votes](votes.md), and its full mesh, by [coordinators](coordinators.md) |

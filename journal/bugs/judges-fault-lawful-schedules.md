@@ -20,7 +20,7 @@
 
 | The judge of | Now |
 |---|---|
-| Needed links | As it was: a link that has carried data counts as needed for good. That demands [an error that breaks P7](lost-vote-for-dropped-plan-ends-job.md), and so faults `cards_and_faults` 57 and `tellers` 98. With `--calls-end-needs`, a need ends once its calls have returned, and both pass. Only `started_plan_dropped`, which tests that very case, is always judged so. `dropped_plan` 7700582 is faulted under both rules, though its starter has returned. |
+| Needed links | A link that has carried data counts as needed for good, [except while the job is at rest](../needed-links.md). That still faults `cards_and_faults` 57. |
 | Hangs | As it was. `--crawl` tells a slow step from a hang: with it, the arrival of a piece that has never been sent before is progress. There are only so many. |
 | Leaving | As it was. An engine that knows the decision to leave now shows it, whatever a deaf node doubts. Without that, 33 of 500 schedules of `deaf_at_leaving` split. |
 

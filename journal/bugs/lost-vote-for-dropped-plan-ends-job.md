@@ -11,8 +11,7 @@ computed. 3 s later the job ended for the dead link (P7).
 | Rank 0's own votes had no acknowledgment. | They count only unless their target [says that it does not wait](unacknowledged-vote-of-finished-step-ends-job.md) in that step. For that, a ballot also logs the start of its entry vote. |
 | Rank 1's word that it had cancelled its blocks was lost. | No call waits for that, and whatever follows it counts by itself. |
 
-**What stays.** In a vote of several rounds, a node that has dropped the plan still insists on the sums that it passes on, even if only their acknowledgment is lost.
-Another independent tester (a model) showed that: `known.dropped-plan-in-two-rounds-ends-job`. Such a sum no longer says that its sender bids farewell, so the socket would have to be told. That was not tried.
+**What stayed** was fixed later: [a sum that is passed on](dropped-plan-in-two-rounds-ends-job.md), and [an ask or a notice](ask-of-finished-step-ends-job.md).
 
 **Cost.** One more record of 25 bytes in the log, for a step with blocks that takes an entry vote.
 

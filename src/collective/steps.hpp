@@ -38,7 +38,9 @@ class Steps {
   }
   /// What depends on a message that this rank has sent to `peer`.
   Stake stake_of(int peer, Bytes message) const {
-    return inboxes_.stake_of(message, parts_.node.job.places[peer].node, parts_.node.status);
+    return inboxes_.stake_of(
+        message, parts_.node.job.places[peer].node, parts_.node.status,
+        [&](std::uint64_t id) { return &contexts_.at(id).neighbours.own().sum.vote; });
   }
   /// Call before the socket is read, and advance() after it. Blocks that wait there for a step that
   /// has just started then land at once, and need not be kept aside.

@@ -34,7 +34,9 @@ std::optional<StepId> Inboxes::receive(int sender, Bytes message, Transport& tra
   return id;
 }
 
-Stake Inboxes::stake_of(Bytes message, int node, const NodeStatus& status) const {
+Stake Inboxes::stake_of(
+    Bytes message, int node, const NodeStatus& status,
+    const std::function<const VoteHeader*(std::uint64_t context)>& own_vote) const {
   const std::optional<VoteHeader> vote = take<VoteHeader>(message);
   if (!vote) return Stake::needed;
   if (is_unawaited_farewell(*vote)) return Stake::farewell;
@@ -43,9 +45,11 @@ Stake Inboxes::stake_of(Bytes message, int node, const NodeStatus& status) const
   // If both ends have decided a step, only the acknowledgment of its vote can be missing.
   const bool misses_none = status.misses_no_vote[node].load(std::memory_order_relaxed);
   if (misses_none && is_decided_here) return Stake::spent_vote;
-  // No call here waits for a farewell's decision.
-  if (!is_decided_here && (vote->arguments.planning != kFarewell || !vote->agreed()))
-    return Stake::needed;
+  if (!is_decided_here) {
+    // No call here waits for a farewell's decision, whoever else's votes the sum has taken in.
+    const VoteHeader* own = own_vote(vote->id.context);
+    if (own == nullptr || own->id != vote->id || !own->is_farewell()) return Stake::needed;
+  }
   return status.unmissed_steps[node].include(vote->id) ? Stake::spent_vote : Stake::missed_vote;
 }
 

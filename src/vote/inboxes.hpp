@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <unordered_map>
 
@@ -26,8 +27,10 @@ class Inboxes {
   /// it is malformed. The step's Ballot must advance in this pass, to log a deposit before its
   /// receipt leaves.
   std::optional<StepId> receive(int sender, Bytes message, Transport& transport);
-  /// What depends on a message that this socket has sent to `node`.
-  Stake stake_of(Bytes message, int node, const NodeStatus& status) const;
+  /// What depends on a message that this socket has sent to `node`. `own_vote` gives this node's
+  /// vote in the step that a context is deciding, or null.
+  Stake stake_of(Bytes message, int node, const NodeStatus& status,
+                 const std::function<const VoteHeader*(std::uint64_t context)>& own_vote) const;
 
  private:
   bool is_unawaited_farewell(const VoteHeader& vote) const;

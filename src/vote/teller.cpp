@@ -52,6 +52,14 @@ bool Teller::receive(int sender, Bytes message) {
   return true;
 }
 
+Stake Teller::stake_of(int peer, Bytes message) const {
+  return inboxes_.stake_of(message, peer, node_.status, [&](std::uint64_t id) {
+    const Context& context = contexts_.at(id);
+    // Without a ballot, the leader may be writing its next vote.
+    return context.ballot ? &context.slot->sum.vote : nullptr;
+  });
+}
+
 void Teller::note_news(Context& context) {
   if (!std::exchange(context.has_news, true)) with_news_.push_back(&context);
 }

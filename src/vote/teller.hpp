@@ -21,9 +21,7 @@ class Teller {
   void on_voted(std::uint64_t id);
   /// Takes another node's message. False if it is malformed.
   bool receive(int sender, Bytes message);
-  Stake stake_of(int peer, Bytes message) const {
-    return inboxes_.stake_of(message, peer, node_.status);
-  }
+  Stake stake_of(int peer, Bytes message) const;
 
   /// Call once in a pass. True if another should follow at once.
   bool advance(Time now);

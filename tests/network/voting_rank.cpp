@@ -3,6 +3,9 @@
 //
 //   voting_rank dropped    rank 1 has started a plan, and rank 0 then drops it. All meet again
 //                          once there is a file called "stop".
+//   voting_rank passed     the same, but rank 1 has dropped the plan and passes on the vote of rank
+//                          0, which has started it. Rank 2 then starts it too.
+//   voting_rank pair       ranks 0 and 1 reduce at once, and say when that has failed.
 //   voting_rank leaver     ranks 0 and 1 reduce in 500 teams. Rank 1 votes last, and so can leave
 //                          while its votes are on their way.
 
@@ -28,6 +31,13 @@ void say(const char* word) {
   std::fflush(stdout);
 }
 
+void await_mismatch(landfall::Plan& plan) try {
+  plan.wait();
+} catch (const landfall::Error& error) {
+  if (error.code() != landfall::Code::mismatch) throw;
+  say("mismatch");
+}
+
 void drop_started_plan(landfall::Job& job) {
   if (job.rank() != 2) {
     landfall::Plan plan = job.world().subset(std::array{0, 1}).plan({});
@@ -35,15 +45,46 @@ void drop_started_plan(landfall::Job& job) {
     std::this_thread::sleep_for(1s);  // For the last acknowledgments.
     say("ready");
     await("go");
-    try {
-      if (job.rank() == 1) plan.wait();
-    } catch (const landfall::Error& error) {
-      if (error.code() != landfall::Code::mismatch) throw;
-      say("mismatch");
+    if (job.rank() == 1) await_mismatch(plan);
+  }
+  await("stop");
+  job.world().barrier();
+}
+
+void drop_plan_between_starters(landfall::Job& job) {
+  {
+    landfall::Plan plan = job.world().plan({});
+    job.world().barrier();
+    if (job.rank() == 2) {
+      std::this_thread::sleep_for(1500ms);  // For the others' votes.
+      say("ready");
+      await("go");
+    }
+    if (job.rank() != 1) {
+      plan.start();
+      await_mismatch(plan);
     }
   }
   await("stop");
   job.world().barrier();
+}
+
+void reduce_in_pair(landfall::Job& job) {
+  job.world().barrier();
+  say("ready");
+  if (job.rank() == 2) return await("stop");
+  try {
+    const landfall::Team pair = job.world().subset(std::array{0, 1});
+    for (std::vector<long> values(128);;) {
+      if (job.rank() == 0) std::this_thread::sleep_for(5ms);
+      pair.allreduce(values, landfall::Reduction::sum);
+    }
+  } catch (const landfall::Error&) {
+    const std::chrono::duration<double> now = std::chrono::steady_clock::now().time_since_epoch();
+    std::printf("failed at %.3f\n", now.count());
+    std::fflush(stdout);
+    throw;
+  }
 }
 
 void vote_last_and_leave(landfall::Job& job) {
@@ -70,7 +111,11 @@ void vote_last_and_leave(landfall::Job& job) {
 
 int main(int /*count*/, char** arguments) try {
   landfall::Job job;
-  std::string_view(arguments[1]) == "dropped" ? drop_started_plan(job) : vote_last_and_leave(job);
+  const std::string_view mode = arguments[1];
+  if (mode == "dropped") drop_started_plan(job);
+  if (mode == "passed") drop_plan_between_starters(job);
+  if (mode == "pair") reduce_in_pair(job);
+  if (mode == "leaver") vote_last_and_leave(job);
   job.leave();
   return 0;
 } catch (const landfall::Error& error) {

@@ -153,6 +153,12 @@ plant(verdict_ends_by_the_clock CAUGHT_AS P6 SUITES long_confirmation EDITS
 plant(dead_link_goes_unnoticed CAUGHT_AS P4 SUITES faults EDITS
       failure/diagnosis.cpp "!lease_.shows_dead_link(wait, limit_)" "true")
 
+plant(farewell_never_needs_its_link CAUGHT_AS P4 SUITES dropped_plan EDITS
+      vote/inboxes.cpp "if (is_unawaited_farewell(*vote))" "if (vote->is_farewell())")
+
+plant(cancel_needs_its_link CAUGHT_AS P7 SUITES dropped_plan EDITS
+      transport/udp/connection_probes.cpp "return piece.kind == Kind::cancel" "return false")
+
 plant(small_probe_proves_a_link CAUGHT_AS P4 SUITES narrow_link EDITS
       transport/udp/path.cpp "(header.flags & kFullProbe) != 0" "true")
 

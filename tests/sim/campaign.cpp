@@ -144,7 +144,6 @@ class Runner {
         draw_card_troubles(of_cards, scenario, campaign_.rails);
       }
       scenario.may_crawl |= campaign_.may_crawl;
-      scenario.calls_end_needs |= campaign_.calls_end_needs;
       scenario.errors_by = campaign_.errors_by_ms * 1ms;
       has_known_bugs_ = scenario.has_known_bugs;
       if (campaign_.traced) fmt::print("schedule: {}\n", describe(scenario));

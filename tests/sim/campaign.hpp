@@ -18,7 +18,6 @@ struct Campaign {
   std::optional<Driver> driver;  ///< Of every schedule that does not force its own.
   int rails = 0;  ///< If not 0, every schedule without card troubles gets them, on so many rails.
   bool may_crawl = false;  ///< See Scenario.
-  bool calls_end_needs = false;
   int errors_by_ms = 0;
 };
 

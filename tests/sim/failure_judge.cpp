@@ -131,11 +131,13 @@ Time FailureJudge::first_alarm() const {
 }
 
 /// P7: no alarm, unless a rank or engine has crashed, or a gap or a dead link has lasted over 2 s.
+/// No call needs a link if the job has been at rest for that long.
 void FailureJudge::check_patience(const Hearing& slow) const {
   const Time alarm = first_alarm();
+  const bool needs_links = !stage_.rests.cover(alarm - kHarmless, alarm);
   const auto is_cause = [&](const Strike& strike) {
-    return strike.time <= alarm &&
-           (strike.fault.type < Type::pause_rank || is_dead_link(strike.fault, alarm));
+    return strike.time <= alarm && (strike.fault.type < Type::pause_rank ||
+                                    (needs_links && is_dead_link(strike.fault, alarm)));
   };
   if (std::ranges::any_of(strikes_, is_cause) ||
       std::ranges::any_of(slow.gaps(), [&](const auto& gap) { return is_long(gap, alarm); }))

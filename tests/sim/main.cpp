@@ -36,8 +36,6 @@ int main(int argc, char** argv) {
                  "Give each node so many cards, of which all but one fail")
       ->check(CLI::Range(1, landfall::kMaxRails));
   app.add_flag("--crawl", campaign.may_crawl, "See no hang while new data keeps arriving");
-  app.add_flag("--calls-end-needs", campaign.calls_end_needs,
-               "See no need for a link once the calls that used it have returned");
   app.add_option("--errors-by", campaign.errors_by_ms, "See no error as late before so many ms");
   app.add_flag("--trace", campaign.traced, "Print every datagram, instruction and fault");
   CLI11_PARSE(app, argc, argv);

@@ -140,7 +140,8 @@ void Network::note_loss(const Fault* cut, Kind kind, bool is_idle) {
     // Nobody may be waiting for one acknowledgment. Whoever is asks again within milliseconds.
     if (kind != Kind::ack || ++lost_acks_ > 1) {
       extend(stage_.link_losses[cut->link()], stage_.now(), weather);
-      if (!is_idle) extend(stage_.link_needs[cut->link()], stage_.now(), weather);
+      if (!is_idle && !stage_.rests.is_at_rest())
+        extend(stage_.link_needs[cut->link()], stage_.now(), weather);
     }
   }
 }

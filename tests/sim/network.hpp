@@ -118,8 +118,8 @@ class Network final : Actor {
   std::vector<Cut> cuts_;
   int lost_acks_ = 0;
   std::map<std::array<int, 3>, std::uint64_t> next_numbers_;  ///< By thread, sender and peer.
-  IdleTalk idle_talk_{stage_, true};
-  IdleTalk tellers_idle_talk_{stage_, false};
+  IdleTalk idle_talk_;
+  IdleTalk tellers_idle_talk_;
   Time last_piece_at_;
   Duration longest_lull_{};
   Port inward_;

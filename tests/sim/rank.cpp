@@ -105,7 +105,7 @@ void Rank::run_caller() {
   if (caller_is_blocked_) return;
   const Instruction& instruction = program_[next_];
   const bool is_new = attempt_.began == kNever;
-  if (is_new) attempt_.began = stage_.now();
+  if (is_new) begin(instruction);
   listens_ = false;
   if (watchdog_.must_kill_engine()) end_engine();
   const bool over = is_over();
@@ -131,6 +131,17 @@ void Rank::run_caller() {
   attempt_ = {};
   if (++next_ < program_.size()) stage_.run_by(caller_, stage_.now() + stage_.dice.up_to(2us));
   stage_.on_moment(job_.places[rank_].node);
+}
+
+void Rank::begin(const Instruction& instruction) {
+  attempt_.began = stage_.now();
+  has_posted_ |= instruction.type == Type::touch || instruction.type >= Type::put;
+  const bool leaves =
+      requests_.size() == 1 &&
+      script_.calls[requests_.begin()->first].arguments.operation == Operation::leave;
+  Rests::Doing doing = leaves ? Rests::Doing::leaving : Rests::Doing::other;
+  if (instruction.type == Type::think && requests_.empty()) doing = Rests::Doing::computing;
+  stage_.rests.note(rank_, has_posted_ ? Rests::Doing::other : doing, stage_.now());
 }
 
 bool Rank::attempt(const Instruction& instruction) {

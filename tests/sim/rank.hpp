@@ -69,6 +69,7 @@ class Rank {
 
   void run_caller();
   /// False if the instruction must wait. It is then tried again.
+  void begin(const Instruction& instruction);
   bool attempt(const Instruction& instruction);
   void fail(const Instruction& instruction);
   bool retry_after(Duration pause);
@@ -152,7 +153,8 @@ class Rank {
   Thread caller_{*this, &Rank::run_caller};
   const std::vector<Instruction>& program_;
   std::size_t next_ = 0;
-  bool listens_ = false;  ///< Whether the caller sleeps on its bell.
+  bool listens_ = false;     ///< Whether the caller sleeps on its bell.
+  bool has_posted_ = false;  ///< It has made a one-sided call.
   bool has_failed_ = false;
 
   /// How far the current instruction has come.

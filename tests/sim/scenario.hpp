@@ -188,7 +188,6 @@ struct Scenario {
   bool must_succeed = false;
   /// A step may take any time on its network, so a new piece of data counts as progress.
   bool may_crawl = false;
-  bool calls_end_needs = false;  ///< See IdleTalk.
   /// Where errors are known to be late, this tests a bound on that.
   Duration errors_by{};
   /// Its verdict may outlast a fault by seconds, so the judge asks only for what P6 says.

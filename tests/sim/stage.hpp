@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "rests.hpp"
 #include "scenario.hpp"
 #include "scheduler.hpp"
 #include "shm/vote_header.hpp"
@@ -20,11 +21,6 @@ class Violation : public std::runtime_error {
   template <class... Args>
   explicit Violation(fmt::format_string<Args...> text, Args&&... args)
       : std::runtime_error(fmt::format(text, std::forward<Args>(args)...)) {}
-};
-
-struct Stretch {
-  Time began;
-  Time ended;
 };
 
 using StretchesByLink = std::map<std::pair<int, int>, std::vector<Stretch>>;
@@ -71,11 +67,12 @@ class Stage : public Scheduler {
   /// By Fault::link(): the stretches in which a dead link kept losing more than heartbeats and
   /// alarms.
   StretchesByLink link_losses;
-  StretchesByLink link_needs;       ///< Likewise, more than IdleTalk too.
+  StretchesByLink link_needs;       ///< Likewise, more than IdleTalk, and not in a rest.
   std::vector<Stretch> port_waits;  ///< Of each datagram at the slow port.
   Time new_data_at;                 ///< When the last new piece of data arrives.
   /// By rank: the steps of the calls that it has begun, and that have yet to return.
   std::vector<std::set<StepId>> open_calls = std::vector<std::set<StepId>>(scenario.ranks());
+  Rests rests{scenario};
   /// Called wherever a fault may strike `node`.
   std::function<void(int node)> on_moment;
 

@@ -26,6 +26,8 @@ class PieceHandler {
   /// One that is not valid is neither served nor acknowledged.
   virtual bool is_valid(Connection& from, const Datagram& piece) = 0;
   virtual void serve(Connection& from, const Datagram& piece) = 0;
+  /// Whether the step has a region open here, or a peer that waits for one.
+  virtual bool has_step(RegionId id) const = 0;
 };
 
 using StakeOf = std::function<Stake(int peer, Bytes message)>;

@@ -27,6 +27,8 @@ Stake Connection::stake() const {
     return Stake::needed;
   Stake highest = Stake::farewell;
   const auto is_needless = [&](const Piece& piece) {
+    if (piece.kind == Kind::ask || piece.kind == Kind::notice)
+      return !socket_.handler.has_step(piece.address.region);
     if (piece.kind != Kind::message) return piece.kind == Kind::cancel;  // Its step is over.
     if (piece.need == LinkNeed::always)
       highest = std::max(highest, socket_.stake_of(peer(), piece.payload()));

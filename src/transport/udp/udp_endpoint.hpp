@@ -87,6 +87,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool follows(const Datagram& datagram) const;
   void end_train();
   void measure(const Header& header, Time arrived);
+  bool has_step(RegionId id) const override { return steps_.contains(id); }
   bool is_valid(Connection& from, const Datagram& piece) override;
   void serve(Connection& from, const Datagram& piece) override;
 
