@@ -20,6 +20,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [dead-local-disk-loses-machine](dead-local-disk-loses-machine.md) | A machine whose `/var/tmp` had failed was lost at the next restart |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
+| [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s, now only after a cut |
 | [fixed-ports-collide-behind-a-gap](fixed-ports-collide-behind-a-gap.md) | Under `--port`, a job collided with a later one once an earlier one had left |
 | [fortran-compiler-passes-wrong-elements](fortran-compiler-passes-wrong-elements.md) | gfortran gives a procedure other elements than the argument names |
 | [fortran-imaginary-parts-crash-compiler](fortran-imaginary-parts-crash-compiler.md) | gfortran 12 crashes on `z%im` in a collective or plan |
@@ -362,7 +363,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [dropped-plan-needs-dead-link](dropped-plan-needs-dead-link.md) | Dropping a finished plan made a dead link needed, and ended the job |
 | [dropped-plan-in-two-rounds-ends-job](dropped-plan-in-two-rounds-ends-job.md) | A dead link ended the job after a dropped plan whose vote had two rounds |
 | [ask-of-finished-step-ends-job](ask-of-finished-step-ends-job.md) | A dead link ended the job over an ask or a notice of a step that was over |
-| [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo put an error just past 5 s |
 | [earlier-jobs-checkpoint-aborts-later-restore](earlier-jobs-checkpoint-aborts-later-restore.md) | A job was granted a checkpoint that an earlier job had replaced |
 | [early-alarm-overtakes-new-queue](early-alarm-overtakes-new-queue.md) | After a pause of 2 s, the alarm came before a new queue was believed |
 | [early-blocks-crash-rank-without-memory](early-blocks-crash-rank-without-memory.md) | Blocks that came before their call crashed a rank that was short of memory |

@@ -1,5 +1,7 @@
 # The wait for a first echo put an error just past 5 s
 
+**Fixed for a pause, and open for a cut.**
+
 **Found by** an independent tester (a model), part: the fix of [lossy-verdict-splits-survivors](lossy-verdict-splits-survivors.md).
 
 **How it showed.** One of three nodes falls silent, and a second node's engine is paused until 4.6 s after that. In 4 of 60 jobs the third had
@@ -9,22 +11,22 @@ its error after 5.07 to 5.13 s (P4). It takes engines that wait for a core: with
 
 | Cause | Fix |
 |---|---|
-| Near the deadline an engine refuses a member that comes back. But it counted every member as heard at its alarm, so a late alarm let in one that had been away for 1.7 s. | A contact's silence before the alarm counts. It is a latecomer once no heartbeat has come from it for 1 s, and no first echo is awaited if all are. |
-| A verdict that stood was repeated for 0.2 s, even past the deadline. | Past 4.6 s it ends at once, unless the network is slow, or a flood was lost on the way to or from a contact that has yet to settle. |
+| The woken engine's floods counted as progress, and so began a new wait. Its ranks then killed it, so the wait ran to its end. | An engine that wakes from a pause of over 1 s, 4.2 s or more into the 5, settles at once. It sends only its last word, which frees the others. P6 does not bind it. |
+| A verdict that stood was repeated for 0.2 s, even past the deadline. | Past 4.6 s it ends at once, unless the network is slow, or a flood was lost on the way to or from a contact that has yet to settle. Nobody can learn more from it. |
 
-Neither lets a node settle while a decision is on its way to it from a node that P6 binds. A fault has touched the first kind of node, unless ten heartbeats in a row are lost by chance.
-And nobody can learn more from a verdict that stands.
+**Tried and taken back:** the third node refused a contact from which no heartbeat had come for 1 s. That also covered cuts, and 7,000 fresh schedules with faults and loss split no step.
+But six directed schedules, such as `late_first_echo`, lose just those heartbeats, and every seed of them split. Only the paused node itself can tell its pause from such a loss.
 
-| Late errors | `latest_echo` | `returning_engine`, which returns at any time from 4.1 to 4.8 s |
+| Late errors | `latest_echo` | `returning_engine`: a pause or cut that ends 4.1 to 4.8 s after the fault |
 |---|--:|--:|
 | Before | 49 of 300 | not run |
-| Latecomers, judged at the alarm | 0 of 1,000, the slowest 4.98 s | 7 of 3,000 |
-| Judged all along, no wait for their echo, and no repeats unless a flood was lost | 0 of 600, the slowest 4.76 s | 1 of 3,000 |
-| Nor for a contact that has settled | The same | 0 of 3,000, the slowest 4.89 s |
+| Refusing the silent contact | 0 of 1,000, the slowest 4.98 s | 7 of 3,000 |
+| That, with no wait for its echo and the second fix | 0 of 600, the slowest 4.76 s | 0 of 3,000 |
+| As built | 0 of 600, the slowest 4.90 s | 6 of 3,000, all after a cut |
 
-**Not taken.** Cutting all waits at the deadline would bring back the splits under loss. A latecomer's silence of 0.35 s, as during the verdict, happens by chance in one of 25 tries at 40% loss.
+**Still open.** If the second node is cut off and returns 4.5 s after the fault, while engines wait for cores, an error can take up to 5.12 s. To both ends that looks like lost heartbeats, after which P6 needs the wait.
 
-**Cost.** A node that returns so late is now left out, so both errors say "not agreed". Before, three in four of the third node's said "agreed". On fresh seeds of `overlaps`, `in_turn` and `lossy_verdict`,
-7,000 in all, no step was split and one error of 29,537 changed to "not agreed".
+**Cost.** The woken node's error says "not agreed", as it did when its ranks killed the engine.
 
-**Test.** `sim.latest_echo.1` and `sim.returning_engine.*` allow no late error. `network.LateEcho` has six real jobs, which showed the bug only now and then.
+**Test.** `sim.latest_echo.1` and `sim.returning_engine.1` allow no late error, and a planted bug holds each fix. `network.LateEcho` has six real jobs, which showed the bug only now and then.
+`sim.returning_engine.cut_ends_at_the_deadline` expects what is open. The campaign allows those six, and none after a pause.

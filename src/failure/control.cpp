@@ -298,8 +298,7 @@ bool Control::awaits_news() const {
   if (is_choked() && now_ - agreement_.progressed_at() < lull + 2 * agreement_.lag()) return true;
   // Under loss the alarm may come only with the lease, which leaves less than a round trip.
   const bool was_heard = lease_.age(node_.index) < limits_.harmless;
-  const bool expects_echo = was_heard && !agreement_.is_heard() && !agreement_.is_deserted(now_);
-  if (expects_echo && now_ - raised_at_ < kLongestGap) return true;
+  if (was_heard && !agreement_.is_heard() && now_ - raised_at_ < kLongestGap) return true;
   // The floods themselves may have built a queue, and what matters may be at its end.
   const bool is_late = lease_.overload().has_late_arrivals();
   const Duration stalled =
@@ -370,8 +369,6 @@ void Control::raise(const Cause& cause) {
   // The verdict would wait for a dead engine until its deadline.
   if (cause.code == Code::engine_lost) std::erase(in_touch, cause.node);
   agreement_.raise(cause, in_touch, now_);
-  for (const int contact : contacts_)
-    agreement_.expect_by(contact, now_ + limits_.starvation - lease_.time_without(contact));
   lease_.halt(cause);
 }
 
@@ -401,13 +398,17 @@ void Control::settle() {
   const FailureAgreement::Send send = [&](int node, Bytes alarm) {
     post(Kind::alarm, {&node, 1}, alarm, alarm_mtu());
   };
-  const bool stands = agreement_.poll(now_, send);
+  // P6 does not bind a node that was paused. Its floods would only put off the others' errors, and
+  // they cannot tell it from one whose datagrams were lost. So it says nothing but its last word.
+  is_latecomer_ |= lease_.vitals().last_stall() > limits_.starvation && !is_slow() &&
+                   lease_.oldest_age() >= limits_.last_news;
+  const bool stands = (!is_latecomer_ || settled_at_ != kNever) && agreement_.poll(now_, send);
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined()) return;
     // Without an echo, this node would drop a decision that the others have taken from it.
     const bool settles =
         ((stands || has_no_time_to_linger()) && (agreement_.is_left_out() || !awaits_echo())) ||
-        age >= limits_.verdict;
+        age >= limits_.verdict || is_latecomer_;
     // An engine that is heard drops no decision. Its ranks need them if it is late at the deadline.
     if (settles ||
         (is_near_deadline_ && agreement_.is_heard() && !std::exchange(has_published_, true)))

@@ -103,6 +103,7 @@ class Control {
   Time last_beat_;  ///< On the job's clock.
   Time vote_time_;  ///< The same, less the time in which a vote may have been held up.
   bool is_near_deadline_ = false;
+  bool is_latecomer_ = false;  ///< It has woken from a pause near the deadline.
   bool has_published_ = false;
   Duration shown_age_{};
   Time raised_at_;

@@ -93,12 +93,6 @@ bool FailureAgreement::awaits_echo() const {
   });
 }
 
-bool FailureAgreement::is_deserted(Time now) const {
-  return refuses_latecomers_ && std::ranges::all_of(peers_, [&](const auto& entry) {
-           return now > entry.second.expected_by;
-         });
-}
-
 StepFate& FailureAgreement::ask(const StepId& id) {
   StepFate& fate = add(id);
   if (!std::exchange(fate.is_asked, true)) ++verdict_.asked;
@@ -165,17 +159,14 @@ bool FailureAgreement::listens_to(int node, Time now, Duration delay) const {
   const Peer& peer = peers_.at(node);
   // Its first word may have had to wait for this node's alarm.
   const Duration trip = peer.newest.serial == 0 ? std::min(2 * delay, kLongestGap) : Duration{};
-  return !refuses_latecomers_ ||
-         (now - peer.heard <= kLongestGap + trip && now <= peer.expected_by);
+  return !refuses_latecomers_ || now - peer.heard <= kLongestGap + trip;
 }
 
 /// A member whose floods a full port drops has not been away, and so is no latecomer.
 void FailureAgreement::on_heartbeat(int sender, Time now) {
   sender_.add_contact(sender);
   Peer& peer = peers_[sender];
-  if (!listens_to(sender, now, {})) return;
-  peer.expected_by = kNever;
-  if (peer.newest.serial != 0) peer.heard = now;
+  if (peer.newest.serial != 0 && listens_to(sender, now, {})) peer.heard = now;
 }
 
 void FailureAgreement::receive(int sender, Bytes message, Time now, Duration delay,
@@ -187,7 +178,6 @@ void FailureAgreement::receive(int sender, Bytes message, Time now, Duration del
   overhear(verdict_.state.members.test(sender) ? of_members_ : of_others_, alarm);
   if (!listens_to(sender, now, delay)) return follow_others(now);
   peer.heard = now;
-  peer.expected_by = kNever;
   // A queue grows by little from one datagram to the next, where a stray may be late by anything.
   verdict_.lag = std::clamp(delay, verdict_.lag, verdict_.lag + kBeatPeriod);
   const int version = verdict_.version;

@@ -37,9 +37,6 @@ class FailureAgreement {
   void raise(const Cause& cause, const std::vector<int>& in_touch, Time now);
 
   // Call these after raise().
-  /// `contact` is a latecomer unless it shows itself by `time`. A late alarm must not make one
-  /// that has long been silent seem to have stayed.
-  void expect_by(int contact, Time time) { peers_.at(contact).expected_by = time; }
   /// Call once all of the node's decisions are remembered.
   void join(const std::vector<StepId>& undecided);
   /// It came in order after `delay`. Only its copies share its `number`.
@@ -78,8 +75,6 @@ class FailureAgreement {
   /// Whether no flood has been echoed yet, though this node has a decision that is not confirmed,
   /// or lacks one that may have to be relayed.
   bool awaits_echo() const;
-  /// Whether all contacts have been away since before the alarm, and are refused.
-  bool is_deserted(Time now) const;
   /// Whether nothing here can change any more, and no contact seems to need repeats of that.
   bool is_final() const { return (verdict_.stands() || is_left_out_) && !sender_.sees_loss(); }
   bool is_left_out() const { return is_left_out_; }
@@ -112,7 +107,6 @@ class FailureAgreement {
   struct Peer {
     bool is_contact = false;  ///< Or else a stranger: see Circle.
     Time heard;
-    Time expected_by = kNever;  ///< Until its first sign after the alarm.
     Alarm::Summary newest;
     std::uint64_t digest = 0;      ///< Of the state that came with `newest`.
     std::set<std::uint64_t> news;  ///< The numbers of its alarms that had any.

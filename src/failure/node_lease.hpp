@@ -76,10 +76,6 @@ class NodeLease {
   Duration oldest_age() const;
   /// The nodes that have heard others, and been heard here, within `time`.
   std::vector<int> in_touch_within(Duration time) const;
-  /// For how long this engine has run without a single heartbeat from `contact`.
-  Duration time_without(int contact) const {
-    return std::min(age_of(circle_.heard_at(contact)), vitals_.since_own_outage());
-  }
   /// The pause of one of its ranks with which the silence of `node` began, if that is known.
   std::optional<Vitals::Pause> pause_behind(int node) const;
   /// Whether `wait` has gone on for `limit` with nothing else to explain it.

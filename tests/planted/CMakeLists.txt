@@ -150,6 +150,12 @@ plant(agreed_without_witnesses CAUGHT_AS "P6 among agreed nodes" SUITES overlaps
 plant(verdict_ends_by_the_clock CAUGHT_AS P6 SUITES long_confirmation EDITS
       failure/control.cpp "if (!agreement_.raised()) return false" "return false")
 
+plant(latecomer_holds_up_the_verdict CAUGHT_AS P4 SUITES latest_echo EDITS
+      failure/control.cpp "is_latecomer_ |= " "is_latecomer_ &= ")
+
+plant(verdict_lingers_past_the_deadline CAUGHT_AS P4 SUITES returning_engine EDITS
+      failure/control.cpp "agreement_.is_final()" "false")
+
 plant(dead_link_goes_unnoticed CAUGHT_AS P4 SUITES faults EDITS
       failure/diagnosis.cpp "!lease_.shows_dead_link(wait, limit_)" "true")
 

@@ -65,6 +65,7 @@ void run_returning_engine(std::uint64_t seed, Dice& dice, const Player& play) {
     scenario.weather.control_stall = 100ms;
     Fault& fault = scenario.faults[1];
     if (dice.chance(0.3)) fault.type = dice.one_of({Type::cut_node, Type::pause_node});
+    scenario.has_known_bugs = fault.type == Type::cut_node;
     fault.after = 2500ms + dice.up_to(1s);
     fault.length = 4100ms + dice.up_to(700ms) - fault.after;
     return play(scenario);

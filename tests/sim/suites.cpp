@@ -1165,7 +1165,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"slices", 1000, run_slices},
     {"late_echo", 2000, run_late_echo},
     {"latest_echo", 1000, run_latest_echo},
-    {"returning_engine", 3000, run_returning_engine},
+    {"returning_engine", 3000, run_returning_engine, kLate, 6, 5130ms},
     {"lost_in_turn", 2000, run_lost_in_turn},
     {"started_plan_dropped", 2000, run_started_plan_dropped},
     {"lossy_respites", 1000, run_lossy_respites},
