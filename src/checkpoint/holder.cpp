@@ -56,10 +56,8 @@ void Holder::require_name() const {
   if (!folder.empty()) {
     reason = fmt::format(
         "is in a job without a name, which a checkpoint folder needs. Add `--job NAME` to "
-        "`landfall "
-        "run`, or give each job its own, as in: LANDFALL_JOB=NAME ./model. If an earlier release "
-        "has "
-        "stored this run, first run `landfall checkpoints {} --resume-as NAME`",
+        "`landfall run`, or give each job its own, as in: LANDFALL_JOB=NAME ./model. If an earlier "
+        "release has stored this run, first run `landfall checkpoints {} --resume-as NAME`",
         quote_for_shell(folder));
   } else {
     if (socket_ < 0) return;
@@ -67,10 +65,8 @@ void Holder::require_name() const {
     if (job_.world().allreduce(is_own ? 1 : 0, Reduction::min) != 0) return;
     reason =
         "is in a job without a name, which --max-restarts needs where a script or wrapper starts "
-        "the "
-        "program. Add `--job NAME` to `landfall run`, or if it runs several jobs, give each its "
-        "own, "
-        "as in: LANDFALL_JOB=member$i ./model";
+        "the program. Add `--job NAME` to `landfall run`, or if it runs several jobs, give each "
+        "its own, as in: LANDFALL_JOB=member$i ./model";
   }
   note_refusal(reason);
   throw Error(Code::mismatch, fmt::format("rank {} {}", job_.rank(), reason));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
+#include "checkpoint/disk/folder.hpp"
 #include "landfall/error.hpp"
 
 namespace landfall {
@@ -12,11 +13,9 @@ constexpr const char* kAdvice =
     "Give each job its own name, the same in every attempt: with set_name within a program, or as "
     "in: LANDFALL_JOB=member$i ./model";
 
-std::string name_job(const std::string& name) {
-  return name.empty() ? "a job with no name" : fmt::format("job '{}'", name);
-}
-
 }  // namespace
+
+using disk::name_job;
 
 Ownership::Ownership(Checkpoint base) : base_(std::move(base)), names_(base_.names) {}
 
