@@ -39,6 +39,7 @@ static inline int lf_mpi_cancel_nothing(void* state, int is_complete) {
 
 /** Precedes a join. A rank that called MPI_Finalize alone would otherwise wait there for ranks that
  * wait for it in Landfall. MPI_Finalize begins by deleting the attributes of MPI_COMM_SELF. */
+/* NOLINTNEXTLINE(modernize-redundant-void-arg): this header is C. */
 static inline void lf_mpi_watch_finalize(void) {
   int key = MPI_KEYVAL_INVALID;
   /* NOLINTNEXTLINE(modernize-use-nullptr): this header is C. */

@@ -39,7 +39,7 @@ std::string find_part(const char* name) {
 /// The user's libraries come first. The loader has no way to quote its separators.
 std::string list_preloads() {
   const std::string own = find_part("finalize-report.so");
-  const std::string users = environment_value("LD_PRELOAD").value_or("");
+  std::string users = environment_value("LD_PRELOAD").value_or("");
   if (own.find_first_of(" :$") != std::string::npos || users.ends_with(own)) return users;
   return users.empty() ? own : users + ":" + own;
 }
