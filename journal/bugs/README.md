@@ -5,7 +5,7 @@ and the test. All testers were models.
 
 ## Open, in whole or in part
 
-The [known issues](../../docs/known-issues.md) say how to avoid them.
+The [known issues](../../docs/known-issues.md) say how to avoid them, or link to the rule of the manual that does.
 
 | Entry | Bug |
 |---|---|
@@ -18,6 +18,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [dead-card-takes-default-route](dead-card-takes-default-route.md) | The datagrams of a card that is down leave by the default route |
 | [dead-link-error-late-under-loss](dead-link-error-late-under-loss.md) | Under heavy loss, the error for a dead link can be late |
 | [dead-local-disk-loses-machine](dead-local-disk-loses-machine.md) | A machine whose `/var/tmp` had failed was lost at the next restart |
+| [destructor-without-memory-ends-process](destructor-without-memory-ends-process.md) | With a full heap, the destructors of a job, plan or team ended the process |
 | [fault-between-jobs-is-not-restarted](fault-between-jobs-is-not-restarted.md) | A rank that dies between two jobs of a script is restarted only if the others hurry |
 | [finished-says-no-for-ever-after-kill-between-jobs](finished-says-no-for-ever-after-kill-between-jobs.md) | After a kill between two named jobs, landfall finished keeps saying no |
 | [first-echo-makes-error-late](first-echo-makes-error-late.md) | The wait for a first echo can put an error just past 5 s, now only after a cut |
@@ -73,7 +74,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [serialized-wait-stalls-mpi](serialized-wait-stalls-mpi.md) | A joined rank never moved MPI under MPI_THREAD_SERIALIZED |
 | [shmem-misuse-loses-output-under-mpirun](shmem-misuse-loses-output-under-mpirun.md) | After a PE's misuse under `mpirun`, the others lost their output |
 | [shmem-thread-loses-buffered-output](shmem-thread-loses-buffered-output.md) | A PE with another thread lost its Fortran and `ofstream` output |
-| [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
+| [spare-keeps-job-from-disk](spare-keeps-job-from-disk.md) | A spare that outlived all members kept the job from its disk |
 | [stale-trace-refuses-run-after-success](stale-trace-refuses-run-after-success.md) | A trace on a read-only disk refused the run after a success |
 | [stalled-timeline-slows-steps](stalled-timeline-slows-steps.md) | A stalled timeline disk holds a job to ten steps a second |
 | [starved-fault-tests-miss-their-times](starved-fault-tests-miss-their-times.md) | Three fault tests missed their times under TSan on starved cores |
@@ -85,12 +86,14 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [very-slow-unwinding-shows-as-mismatch](very-slow-unwinding-shows-as-mismatch.md) | An exception that takes over 30 s to reach the `Job` shows as `mismatch` first |
 | [wait-for-signal-taken-for-deadlock](wait-for-signal-taken-for-deadlock.md) | A `wait_until` on a word that a signal handler will set is taken for a deadlock |
 | [waiting-rank-undoes-affinity](waiting-rank-undoes-affinity.md) | A waiting rank can undo a new affinity |
+| [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [woken-node-passes-step-that-failed](woken-node-passes-step-that-failed.md) | A machine that woke from a pause passed a barrier that had failed on all others |
 
 ## Fixed
 
 | Entry | Bug |
 |---|---|
+| [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
 | [power-cut-fills-output-with-zeros](power-cut-fills-output-with-zeros.md) | A power cut filled output with zeros |
 | [restart-leaves-hole-in-ofstream](restart-leaves-hole-in-ofstream.md) | A restart left a hole in a `std::ofstream` |
 | [output-lost-before-join-is-not-seen](output-lost-before-join-is-not-seen.md) | A checkpoint does not see output that a runtime dropped before the join |
@@ -99,7 +102,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [restart-glues-lines-in-own-file](restart-glues-lines-in-own-file.md) | A restart continues a line that was cut short in the program's own file |
 | [cut-off-leaver-writes-beside-successor](cut-off-leaver-writes-beside-successor.md) | A cut-off program that has left its job can write beside its successor |
 | [sigcont-frees-replaced-ranks](sigcont-frees-replaced-ranks.md) | SIGCONT from outside freed ranks that their launcher had paused |
-| [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [hidden-pointer-is-saved-as-address](hidden-pointer-is-saved-as-address.md) | A pointer that C++ cannot see was saved and sent as an address |
 | [shared-buffer-is-scrambled-above-16-mib](shared-buffer-is-scrambled-above-16-mib.md) | One array as both buffers of a large MPI call was scrambled |
 | [device-memory-crashes-rank](device-memory-crashes-rank.md) | A pointer to a GPU's memory ended the rank with SIGSEGV |
@@ -267,7 +269,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [sigterm-does-not-wait-for-stalled-write](sigterm-does-not-wait-for-stalled-write.md) | Under `mpirun`, SIGTERM does not wait for a write that has stalled |
 | [sigterm-in-last-write-unfinishes-run](sigterm-in-last-write-unfinishes-run.md) | SIGTERM during the last write left a successful run "stopped" |
 | [spare-and-one-successor-ignore-the-disk](spare-and-one-successor-ignore-the-disk.md) | A spare could not stand in for a member once all members were lost |
-| [spare-keeps-job-from-disk](spare-keeps-job-from-disk.md) | A spare that outlived all members kept the job from its disk |
 | [static-atomic-is-lost](static-atomic-is-lost.md) | A PE's own C atomic on a static variable could be lost beside a peer's |
 | [static-word-may-be-stored-twice](static-word-may-be-stored-twice.md) | A put to a static variable could store a word in parts, or twice |
 | [titles-are-taken-for-hosts](titles-are-taken-for-hosts.md) | A host file's row of titles was taken for hosts |
@@ -355,7 +356,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them.
 | [debug-containers-break-saved-sizes-and-bootstrap](debug-containers-break-saved-sizes-and-bootstrap.md) | With `-D_GLIBCXX_DEBUG`, `saved_sizes` said that there was no checkpoint |
 | [debugged-rank-holds-cut-off-launcher](debugged-rank-holds-cut-off-launcher.md) | A debugged or frozen rank on a machine that was cut off held its launcher |
 | [deferred-free-callback-gathers-from-wrong-team](deferred-free-callback-gathers-from-wrong-team.md) | A deferred callback of MPI_Comm_free ran on another communicator's team |
-| [destructor-without-memory-ends-process](destructor-without-memory-ends-process.md) | With a full heap, the destructors of a job, plan or team ended the process |
 | [doctor-ignores-ulimits](doctor-ignores-ulimits.md) | `doctor` found room for a heap that a ulimit ruled out |
 | [doctor-judges-only-the-outer-interface](doctor-judges-only-the-outer-interface.md) | `doctor` said FAIL where jobs on one machine ran |
 | [doctor-passes-unusable-network](doctor-passes-unusable-network.md) | `doctor` passed an MTU that no job can use, and gave no report without loopback |
