@@ -120,7 +120,7 @@ None of these has a directed schedule. They are grouped by their commits and ent
 | 300 fresh seeds of each test | Five tests had other results in up to 27 seeds. They were changed as below, and then had none in 600. |
 | The entry vote after 10 ms and not 1, acknowledgments after 200 µs, half the first flight and stride, twice the flight to a peer, a smaller pass and timer grain | All 74 tests pass. `choked_verdict_16` 125 no longer splits. |
 
-The schedules do use the verdict's own figures, such as the lease of 4.4 s and the gap of 0.35 s. A change of those makes tests fail, which is meant.
+The schedules do use the verdict's own figures, such as the lease of 4.4 s and the gap of 0.35 s. A change of those makes tests fail, which is meant. They have already refused a first fix of `latest_echo`, which split their steps.
 
 ## Wrong guesses
 
