@@ -37,7 +37,7 @@ before the link was back. That call may inherit the link's silence, as before, b
 
 ## What the new half found
 
-On the code of `fd5331a`, it faults 10 of the first 1,500 seeds of `dropped_plan`, all of which had passed. [An unanswered ask or notice](bugs/ask-of-finished-step-ends-job.md) ended those jobs.
+It at once faulted 10 of the first 1,500 seeds of `dropped_plan`. [An unanswered ask or notice](bugs/ask-of-finished-step-ends-job.md) ended those jobs.
 
 Two planted bugs hold both halves. `farewell_never_needs_its_link` must show as P4, and `cancel_needs_its_link` as P7. The second is the behaviour that seed 98 once demanded.
 

@@ -7,7 +7,7 @@
 **Cause.** The starter had asked across that link whether a region was open, or the notice in answer had been lost. Both are sent until they are acknowledged, and counted as a need for so long.
 
 **Fix.** They count only while their socket still has the step: a region is open, or a peer waits for one. A wrong first guess was that these seeds showed
-[the passed-on sum](dropped-plan-in-two-rounds-ends-job.md). Its fix changed none of them.
+[the passed-on sum](dropped-plan-in-two-rounds-ends-job.md). Its fix left all ten.
 
 **Cost.** None. The look-up is made only for a connection that waits.
 
