@@ -59,8 +59,8 @@ No other process of its machine is sure to run first, and none of Landfall's cod
 So it succeeds. Only a name that differs by attempt, or a file server that evicts the client, tells the two apart, and the first is the program's choice.
 The same holds for [a rank that is freed by SIGCONT](bugs/sigcont-frees-replaced-ranks.md), and for a script.
 
-**An uncut file is not fenced, and that is not proved impossible.** A new inode under an open file would part its mappings, and other ranks' descriptors, from it in silence.
-A collective call before the file is opened could copy it safely. That was not built.
+**An uncut file gets a new inode too,** with all of its bytes, and its descriptors keep their positions. At first it kept its inode, so that several ranks could register it: a new one would part the others' descriptors from it in silence.
+That left a woken rank free to write an old count of records into a NetCDF header. So only one rank may register a file. Several that share one waive it and use a hook, which gives them all that they had.
 
 ## Streams that die
 

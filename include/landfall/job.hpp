@@ -260,7 +260,7 @@ class LANDFALL_API Job {
   void register_output(std::string_view path, std::function<void()> flush = {},
                        std::function<void(std::uint64_t position)> seek = {});
   /// For a file that cannot be cut back, such as NetCDF's. Checkpoints call `flush` while it is
-  /// open, and sync it. Several ranks may share it.
+  /// open, and sync it.
   void register_uncut_output(std::string_view path, std::function<void()> flush);
   /// A restart may lose or repeat what is written to this file, or anywhere below this folder.
   void waive_output(std::string_view path);

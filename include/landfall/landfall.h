@@ -162,7 +162,7 @@ LANDFALL_API lf_status lf_register_output_path(lf_job* job, const char* path,
                                                int (*seek)(void* context, uint64_t position),
                                                void* context);
 /** For a file that cannot be cut back, such as NetCDF's. Checkpoints call `flush` while it is open,
- * and sync it. Several ranks may share it. */
+ * and sync it. */
 LANDFALL_API lf_status lf_register_uncut_output(lf_job* job, const char* path,
                                                 int (*flush)(void* context), void* context);
 /** A restart may lose or repeat what is written to this file, or anywhere below this folder. */

@@ -108,7 +108,7 @@ void set_aside(const fs::path& path, off_t start, off_t end) {
 }  // namespace
 
 std::optional<std::uint64_t> take_over_output(const fs::path& path, const OutputOwner& owner,
-                                              std::optional<std::uint64_t> saved, bool may_cut) {
+                                              std::optional<std::uint64_t> saved, Surplus surplus) {
   const std::optional<Note> note = read_note(path);
   const OutputOwner last = note ? note->owner : OutputOwner{};
   if (last.job == owner.job && last.rank != owner.rank)
@@ -122,10 +122,11 @@ std::optional<std::uint64_t> take_over_output(const fs::path& path, const Output
   const std::uint64_t length = length_of(path);
   const bool is_kin = last.lineage == owner.lineage;
   // A run that was lost before any checkpoint reached its folder has not handed on its lineage.
-  const bool is_repeat = may_cut && (is_kin || (last.home == owner.home && owner.home != 0)) &&
+  const bool is_repeat = surplus != Surplus::unknown &&
+                         (is_kin || (last.home == owner.home && owner.home != 0)) &&
                          (last.run != owner.run || last.attempt != owner.attempt);
   const std::uint64_t start = is_repeat ? std::min(note->start, length) : length;
-  const std::uint64_t kept = saved.value_or(start);
+  const std::uint64_t kept = surplus == Surplus::kept ? length : saved.value_or(start);
   const fs::path notes = note_of(path).parent_path();
   if (::mkdir(notes.c_str(), 0777) != 0 && errno != EEXIST) checked(-1, "make " + notes.native());
   // The checkpoint may know it under another path, or as another rank's.

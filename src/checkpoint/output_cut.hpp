@@ -20,12 +20,19 @@ struct OutputOwner {
   std::uint64_t rank = 0;
 };
 
-/// Makes the file `owner`'s. It is cut back to `saved`, or else to the length at which an earlier
-/// attempt found it, and then has a new inode unless its last writer is known to be dead. Gives the
-/// length if an earlier attempt has had the file.
+/// What a new owner does with the bytes that an earlier attempt has written since its checkpoint.
+enum class Surplus {
+  cut,
+  kept,
+  unknown,  ///< There was no restore, so this attempt may have written them.
+};
+
+/// Makes the file `owner`'s. With Surplus::cut, it is cut back to `saved`, or else to the length at
+/// which an earlier attempt found it. Then it has a new inode, unless its last writer is known to
+/// be dead. Gives the length if an earlier attempt has had the file.
 std::optional<std::uint64_t> take_over_output(const std::filesystem::path& path,
                                               const OutputOwner& owner,
-                                              std::optional<std::uint64_t> saved, bool may_cut);
+                                              std::optional<std::uint64_t> saved, Surplus surplus);
 /// Throws Error(Code::mismatch) if another rank or job has taken it over since.
 void require_owner(const std::filesystem::path& path, const OutputOwner& owner);
 /// Throws Error(Code::mismatch) if the file is shorter.

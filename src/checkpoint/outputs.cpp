@@ -120,21 +120,22 @@ std::optional<std::uint64_t> Outputs::take_saved(const Path& path) {
 
 void Outputs::settle(const Path& path, File& file, bool may_cut) {
   // A job that a later run has replaced learns so from its old files, and must not cut a new one.
-  const auto in_use = std::ranges::find_if(
-      files_, [](const auto& each) { return each.second.can_cut && each.second.is_active; });
+  const auto in_use =
+      std::ranges::find_if(files_, [](const auto& each) { return each.second.is_active; });
   if (can_return_ && in_use != files_.end()) require_owner(in_use->first, owner_);
   const std::optional<std::uint64_t> saved = take_saved(path);
   file.is_settled = true;
-  if (!file.can_cut) return require_length(path, saved.value_or(0));
   const FileId before = id_of(look_at(path));
   // A header that every attempt writes must be cut off too, and not stay in the buffer.
-  flush_if([&](const OutputWriter& writer) { return writer.file == before; });
-  const auto kept = can_return_ ? take_over_output(path, owner_, saved, may_cut) : std::nullopt;
+  flush_if([&](const OutputWriter& writer) { return writer.can_cut && writer.file == before; });
+  const Surplus surplus = !may_cut ? Surplus::unknown : file.can_cut ? Surplus::cut : Surplus::kept;
+  const auto kept = can_return_ ? take_over_output(path, owner_, saved, surplus) : std::nullopt;
   file.start = kept ? *kept : length_of(path);
-  if (kept) reposition(path, before, *kept, saved.has_value());
+  if (kept) reposition(path, before, file.can_cut ? kept : std::nullopt, saved.has_value());
 }
 
-void Outputs::reposition(const Path& path, FileId before, std::uint64_t position, bool is_exact) {
+void Outputs::reposition(const Path& path, FileId before, std::optional<std::uint64_t> end,
+                         bool is_exact) {
   const FileId after = id_of(look_at(path));
   std::vector<std::pair<OutputWriter, std::uint64_t>> seeks;
   for (const OpenFile& open : list_open_files()) {
@@ -142,8 +143,8 @@ void Outputs::reposition(const Path& path, FileId before, std::uint64_t position
     const std::string action = "go on in " + path.native();
     const int flags = ::fcntl(open.descriptor, F_GETFL);
     const std::uint64_t now = ::lseek(open.descriptor, 0, SEEK_CUR);
-    const std::uint64_t next =
-        is_exact || (flags & O_APPEND) != 0 ? position : std::min(now, position);
+    const bool goes_to_end = is_exact || (flags & O_APPEND) != 0 || now > end;
+    const std::uint64_t next = goes_to_end ? end.value_or(now) : now;
     if (after != before) {
       const Fd fresh(checked(::open(path.c_str(), flags | O_CLOEXEC, 0), action));
       const int closes = ::fcntl(open.descriptor, F_GETFD) != 0 ? O_CLOEXEC : 0;
@@ -225,7 +226,7 @@ void Outputs::require_declared(detail::Language language) {
   if (!can_return_) return;
   std::set<FileId> registered;
   for (const auto& [path, file] : files_) {
-    if (file.can_cut && file.is_active) require_owner(path, owner_);
+    if (file.is_active) require_owner(path, owner_);
     registered.insert(id_of(file.synced));
   }
   for (const OpenFile& open : list_open_files()) {

@@ -25,7 +25,8 @@ class Outputs {
   void waive(const Path& path);
 
   void flush();
-  /// At a job's end. It leaves out the hooks of files that cannot be cut, which may be collective.
+  /// At a job's end. It leaves out the hooks of files that cannot be cut, whose library may have
+  /// ended.
   void finish();
   /// After flush(). Syncs the files, and gives what a checkpoint keeps of them.
   Fields measure();
@@ -55,9 +56,9 @@ class Outputs {
   /// Takes it out of `saved_`.
   std::optional<std::uint64_t> take_saved(const Path& path);
   void settle(const Path& path, File& file, bool may_cut);
-  /// Lets the writers of what was `before` go on at `position` of `path`, or if they are not so far
-  /// and need not be, where they are.
-  void reposition(const Path& path, FileId before, std::uint64_t position, bool is_exact);
+  /// Lets the writers of what was `before` go on at the `end` of `path`. They stay where they are
+  /// without one, or if they are not so far and need not be.
+  void reposition(const Path& path, FileId before, std::optional<std::uint64_t> end, bool is_exact);
   void flush_if(const std::function<bool(const OutputWriter&)>& is_wanted);
 
   std::recursive_mutex mutex_;  ///< A hook may register a file.

@@ -178,16 +178,17 @@ class Refusals(OutputTest):
                 self.is_refused(steps + " save", "/out open for writing")
 
     def test_hold_for_a_file_of_two_ranks(self):
-        self.is_refused("restore open=a:out register barrier save", "/out, and so has rank",
-                        options="--nodes 2 --max-restarts 2")
+        for kind in "a", "uncut":
+            self.is_refused(f"restore open={kind}:{kind} register barrier save",
+                            f"/{kind}, and so has rank", options="--nodes 2 --max-restarts 2")
 
     def test_spare_a_job_that_cannot_return(self):
         self.succeeds(self.model("open=a:out save", ""))
 
-    def test_spare_what_is_waived_closed_or_shared_uncut(self):
+    def test_spare_what_is_waived_closed_or_uncut(self):
         (self.folder / "logs").mkdir()
         for steps in ("waive=out open=a:out", "open=a:logs/out waive=logs/",
-                      "open=uncut:out register", "open=ofstream:out{} register close",
+                      "open=uncut:out{} register", "open=ofstream:out{} register close",
                       "open=hook:out{} register close"):
             with self.subTest(steps):
                 self.succeeds(self.model(f"restore {steps} save save",
@@ -299,6 +300,10 @@ class Replacements(OutputTest):
         self.outlives("open=fd:out{} register run_to=150", "put=stale@0#0")
         self.assertTrue((self.folder / "woke").exists())
         self.assertEqual((self.folder / "out0").stat().st_mode & 0o777, 0o640)
+
+    def test_nor_to_a_file_that_cannot_be_cut(self):
+        self.outlives("open=uncut:out{} register run_to=100", "put=stale@0#0 flush@0#0")
+        self.assertTrue((self.folder / "woke").exists())
 
     def test_nor_before_the_first_checkpoint(self):
         self.outlives("open=fd:out{} register run_to=50", "put=stale@0#0")
