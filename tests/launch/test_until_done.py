@@ -20,19 +20,20 @@ def after(text, count, command):
 
 class Requeues(SlurmTest):
     def run_task(self, task, options="", meanwhile=":"):
-        (self.folder / "task").write_text("export LANDFALL_JOB=sea\n" + task)
+        (self.folder / "task").write_text(  # Steps with "#N" are then those of one allocation.
+            "export LANDFALL_JOB=sea LANDFALL_RESTARTS=${SLURM_RESTART_COUNT:-0}\n" + task)
         return self.in_slurm(f"{SUBMIT} {options} {SCRIPT} /bin/sh task; {meanwhile}; {AWAIT_END}")
 
     def test_a_model_that_stops_in_good_order_at_the_time_limit_goes_on(self):
-        text = self.run_task('[ "$SLURM_RESTART_COUNT" ] && exec saving_rank restore\n'
-                             "exec saving_rank block_sigterm save=3 await_sigterm save=4",
+        text = self.run_task("exec saving_rank block_sigterm restore save=3#0 await_sigterm#0 "
+                             "save=4#0",
                              meanwhile=after("saved 3", 2, "scancel -b -s USR1 1"))
         self.assertIn("state=COMPLETED", text)
         self.assertEqual(text.count("restored 4 whole"), 2, text)
 
     def test_one_that_is_told_to_end_as_it_writes_its_results_writes_them_again(self):
-        text = self.run_task('[ "$SLURM_RESTART_COUNT" ] && exec saving_rank restore say=done\n'
-                             "exec saving_rank block_sigterm save=3 leave say=left await_sigterm",
+        text = self.run_task("exec saving_rank block_sigterm restore save=3#0 leave say=left#0 "
+                             "await_sigterm#0 say=done#1",
                              meanwhile=after(": left", 2, "scancel -b -s USR1 1"))
         self.assertIn("state=COMPLETED", text)
         self.assertEqual((text.count("restored 3 whole"), text.count(": done")), (2, 2), text)
