@@ -5,8 +5,10 @@
 
 #include <array>
 #include <filesystem>
+#include <mutex>
 #include <utility>
 
+#include "base/scope_exit.hpp"
 #include "checkpoint/aside.hpp"
 #include "landfall/landfall.h"
 
@@ -50,12 +52,11 @@ struct Statement {
 /// For this thread's next checkpoint only, since the caller may be unloaded after it.
 thread_local Call offered_flush = nullptr;
 
-/// One that was left behind must end before libgfortran frees its units at exit.
 struct LogFlush {
-  ~LogFlush() { await(); }
   bool await() const {
     return !done.valid() || done.wait_for(std::chrono::seconds(1)) == std::future_status::ready;
   }
+  std::mutex mutex;
   std::future<void> done;
 };
 
@@ -91,7 +92,14 @@ void flush_fortran_log() {
   const Call offered = std::exchange(offered_flush, nullptr);
   const Call flush = offered != nullptr ? offered : _gfortran_st_flush;
   if (flush == nullptr) return;
-  thread_local LogFlush latest;
+  // Never destroyed, since the last flush of exit() comes after the statics. A thread_local's
+  // destructor would need the loader's lock, which a constructor that waits for this thread holds.
+  static LogFlush& latest = *new LogFlush;
+  // One that was left behind must end before libgfortran frees its units.
+  static const ScopeExit awaits_at_exit([] {
+    if (const std::unique_lock lock(latest.mutex, std::try_to_lock); lock) latest.await();
+  });
+  const std::scoped_lock lock(latest.mutex);
   if (!latest.await()) return;
   latest.done = begin_aside([flush] { flush_unit(flush, kOutputUnit); });
   if (latest.await()) latest.done = {};
