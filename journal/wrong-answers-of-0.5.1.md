@@ -1,8 +1,8 @@
 # The wrong answers of 0.5.1
 
 The README of 0.5.1 had 17 lines under "Wrong answers and lost data". The aim was that none stays: each is fixed, or is a rule of the manual because it is a compiler's bug,
-the program's own mistake or proved impossible. A model that wrote none of the fixes went through them against the manual and the tests. **Four remainders are neither,**
-and stay among the [known issues](../docs/known-issues.md). That of line 6 can spoil a file in silence. The other three end in an error, and give no wrong byte.
+the program's own mistake or proved impossible. A model that wrote none of the fixes went through them against the manual and the tests. **Three remainders are neither,**
+and stay among the [known issues](../docs/known-issues.md). Each ends in an error, and none gives a wrong byte.
 
 | | The line | Verdict | Tests |
 |--:|---|---|---|
@@ -11,7 +11,7 @@ and stay among the [known issues](../docs/known-issues.md). That of line 6 can s
 | 3 | GCC overlooks an array of pointers | Fixed. It does not compile. | `PointerFree.RefusesAnArrayOfPointersThatNoAggregateShows` |
 | 4 | Two jobs with one name, or none | Fixed for none, which a script's job may no longer have. One name twice is [the program's mistake](../docs/checkpoints.md#what-a-restore-gets), which [nothing can show](job-names.md#what-no-rule-can-prevent). | `restart.names.Unnamed`, `.Misuse` |
 | 5 | Two runs with one id | Fixed for different commands. Equal ones are [the operator's mistake](../docs/launching.md#run-ids). | `restart.run_ids.Commands` |
-| 6 | A replaced machine writes | Fixed for registered files that it has open. A file that it opens anew is a [rule](../docs/output.md#a-machine-that-was-replaced), since [no code runs before a waking rank's own](output-at-checkpoints.md#fencing). **Uncut files stay open:** a collective call before their `open` could fence them. | `restart.registered.Replacements`. None shows an uncut file. |
+| 6 | A replaced machine writes | Fixed for registered files that it has open. A file that it opens anew is a [rule](../docs/output.md#a-machine-that-was-replaced), since [no code runs before a waking rank's own](output-at-checkpoints.md#fencing). | `restart.registered.Replacements` |
 | 7 | New launchers begin afresh | Fixed with a folder, which is now the default demand. Without, it is [impossible](first-start.md#what-stays-a-limit), and [the operator must say so](../docs/launching.md#the-first-start). An untrue `--predecessor-is-dead` is the operator's mistake. | `restart.run_ids.FirstStarts`, `restart.new_launchers.AllNew` |
 | 8 | A machine loses its vote | [Rule](../docs/restarts.md#starting-a-launcher-again): the survivors cannot tell it from a cut. **The part on a failed `/var/tmp` stays open.** | `KnownIssues.APairDoesNotReplaceMachine1Unaided`, `.ADeadDiskStopsAChangeOfMembersThatNeedsItsVote` |
 | 9 | Both holders are lost | [Rule](../docs/restarts.md#limits): two losses, after which the older checkpoint [could break P8](bugs/restored-checkpoint-disowns-earlier-copies.md). **The heir without memory stays open.** | `KnownIssues.ACheckpointThatAllSurvivorsStoredHidesTheOneBefore`. None shows the heir. |
@@ -27,6 +27,7 @@ and stay among the [known issues](../docs/known-issues.md). That of line 6 can s
 ## Close calls
 
 - **Line 16** was first taken off the list as a limit of P6. That would have made the promise weaker below the floor, without a proof. The guarantees describe it, and it is back on the list, under slow networks.
+- **Line 6** first left out files that cannot be cut back, with a reason but no proof. They are now fenced too. A file that several ranks write must be waived, so it is not.
 - **Line 6** has a further case that could be mended: without a folder, a cut-off program that has left its job [is not paused](bugs/cut-off-leaver-writes-beside-successor.md).
   A waking rank can spoil the same files whatever the launcher does. So the rule is needed anyway, and a program that keeps it is safe from both.
 - **Line 12** is partly met by promising less. 0.5.1 saw most of what a parted `std::cout` dropped, and 0.6.0 does not look. The changelog says so.

@@ -18,6 +18,4 @@ If a hypervisor stops every clock, the machine is in the state in which it was p
 
 **Closed.** Since files are [registered](../output-at-checkpoints.md#fencing), it cannot write to one that it has open. A file that it opens anew cannot be protected. It is [a rule of the manual](../../docs/output.md#a-machine-that-was-replaced).
 
-**What is left.** A registered file that cannot be cut back is not fenced, and no test shows that.
-
 **Test.** `restart.attempts.WokenRanks`, `restart.leavers.Sleepers` and `restart.registered.Replacements`.
