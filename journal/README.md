@@ -120,6 +120,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [simulator](simulator.md) | The product's protocol code runs in virtual time. | |
 | [directed-schedules](directed-schedules.md) | Schedules that guard a fix are directed by events, and not pinned by a seed. | |
 | [history-checker](history-checker.md) | What real runs record, so that they can be judged. | |
+| [review-of-replaced-tests](review-of-replaced-tests.md) | Whether the tests that the four rules replaced are as strict. | |
 | [review-of-three-judges](review-of-three-judges.md) | Whether three loosened judges are right. | |
 | [flaky-tests](flaky-tests.md) | What made tests fail now and then, and whether the product or the test was wrong. | |
 | [ci-time](ci-time.md) | Where the time of CI went, and which of its work may overlap. | |

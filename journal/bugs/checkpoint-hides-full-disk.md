@@ -14,4 +14,4 @@ succeed. libgfortran reports no failed flush, so `errno` is read. A closed descr
 **Cost** A full disk uses up restarts.
 
 **Test** `restart.checkpoints.Output`: `test_that_cannot_be_flushed_ends_the_attempt_without_a_checkpoint`,
-and `restart.checkpoints.Fortran`: `test_a_unit_that_cannot_be_flushed_ends_the_attempt`.
+`restart.registered.Losses` and `restart.units.FullDisks`.

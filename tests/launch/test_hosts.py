@@ -35,7 +35,7 @@ class HostsTest(LaunchTest):
         return self.start(LANDFALL, "run", "--launch-with", "sh carry", *options.split(),
                           "--rendezvous", f"127.0.0.1:{self.port}", "--", *command,
                           env={"LANDFALL_RUN_ID": "", "LANDFALL_NO_CHECKPOINT_DIR": "",
-                               **(env or {})}, **keywords)
+                               "LANDFALL_DIFFERENT_COMMANDS": "", **(env or {})}, **keywords)
 
     def in_shell(self, script):
         run = f"{LANDFALL} run --launch-with 'sh carry' --hosts 127.0.0.1,localhost"

@@ -111,6 +111,7 @@ class Campaign(HostsTest):
         printed, kept = set(), 0  # No later restore may go back before step `kept`.
         for count in range(FAULTY_ALLOCATIONS + STEPS // SHIFT + 1):
             plan = self.draw(chance, kept) if count < FAULTY_ALLOCATIONS else []
+            set_aside = set(self.folder.glob("series.?.*"))
             job, struck = self.allocate(disk, plan)
             print(f"seed {seed}: status {job.finish()} after {struck}", flush=True)
             told = f"\nafter {struck}:\n{job.text}"
@@ -125,8 +126,13 @@ class Campaign(HostsTest):
                 if word != "step":
                     confirmed = max(confirmed, step)
             self.assertLessEqual(set(range(1, confirmed + 1)), printed, "lost output" + told)
-            # Not series.0.cut-1, which is left by a run that had no checkpoint on disk.
+            # Such as series.0.cut-1, which is left by a run that had no checkpoint on disk.
+            for file in set(self.folder.glob("series.?.*")) - set_aside:
+                self.assertEqual(kept, 0, f"a needless {file.name}" + told)
+                self.assertTrue(series_to(STEPS).startswith(file.read_text()),
+                                f"a wrong {file.name}" + told)
             series = [file.read_text() for file in self.folder.glob("series.?")]
+            self.assertTrue(kept == 0 or len(series) == RANKS, "a missing series" + told)
             for text in series:
                 self.assertTrue(series_to(STEPS).startswith(text), f"a wrong {text}" + told)
                 self.assertTrue(text.startswith(series_to(kept)), f"a short {text}" + told)
@@ -140,6 +146,7 @@ class Campaign(HostsTest):
                 self.assertEqual(results, [f"sum {sum_at(STEPS)} end\n"] * RANKS,
                                  "finished without its results" + told)
                 self.assertEqual(series, [series_to(STEPS)] * RANKS, "a short series" + told)
+                self.assertNotEqual(job.finish(), STOPPED, "stopped, and marked" + told)
                 return
             self.assertNotEqual(job.finish(), 0, "status 0 without a mark" + told)
             if job.finish() == STOPPED:

@@ -116,6 +116,13 @@ class Losses(OutputTest):
                            "run_to=150 flush free_disk run_to=200", series(200), kind)
                 self.assertRegex(self.started[-1].text, f"from step 100: .*cannot flush .*/{kind}")
 
+    def test_so_does_one_that_fails_in_the_checkpoints_own_flush(self):
+        for kind in "ofstream", "a":
+            with self.subTest(kind):
+                self.gives(f"restore open={kind}:{kind} register run_to=100 fill_disk#0 run_to=200",
+                           series(200), kind)
+                self.assertRegex(self.started[-1].text, f"from step 100: .*cannot flush .*/{kind}")
+
     def test_so_does_a_long_one_that_leaves_nothing_in_the_buffer(self):
         line = "x" * (1 << 16)
         self.gives(f"restore open=ofstream:out register save#0 fill_disk#0 put={line} free_disk "

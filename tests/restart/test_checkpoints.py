@@ -596,10 +596,10 @@ class Fortran(C):
         self.assertEqual((self.folder / "history.txt").read_text().split(),
                          [str(step) for step in range(1, 101)])
 
-    def logged(self, *command):
+    def logged(self, *command, **keywords):
         """libgfortran buffers its standard output only if that is a file."""
         self.succeeds(self.launch("--max-restarts 1", "sh", "-c", 'exec "$@" >> printed', "sh",
-                                  *command))
+                                  *command, **keywords))
         return (self.folder / "printed").read_text()
 
     def test_the_log_is_flushed_at_a_checkpoint(self):
@@ -613,6 +613,20 @@ class Fortran(C):
 
     def test_a_print_may_take_a_checkpoint_in_its_list(self):
         self.assertEqual(self.logged(BIN / "buffering_rank", "within"), "buffered\n1\n")
+
+    def test_a_thread_that_waits_for_input_holds_up_no_checkpoint(self):
+        reader, writer = os.pipe()
+        for end in reader, writer:
+            self.addCleanup(os.close, end)
+        self.assertEqual(self.logged(BIN / "reading_rank", "thread", stdin=reader),
+                         "buffered\nbeside the thread\n")
+
+    def test_a_checkpoint_leaves_the_input_where_it_is(self):
+        lines = "".join(f"{number}\n" for number in range(10, 50))
+        (self.folder / "case").write_text("title\n" + lines)
+        source = self.enterContext((self.folder / "case").open("rb", buffering=0))
+        source.seek(len("title\n"))
+        self.assertEqual(self.logged(BIN / "reading_rank", stdin=source), lines)
 
     def test_a_plugin_keeps_its_own_library_beside_a_static_one(self):
         # libgfortran's own CLOSE takes its locks in both orders.

@@ -27,6 +27,21 @@ class Members(DiskTest):
         self.await_end_of_all()
         self.assertEqual(os.listdir(self.dir), ["late"])
 
+    def test_so_are_members_that_differ_only_in_their_folder_or_input(self):
+        line = f"{SAVER} exit_on_error restore save=1 unfinished"
+        variables = {"LANDFALL_JOB": "", "LANDFALL_CHECKPOINT_DIR": str(self.dir)}
+        launcher = (LANDFALL, "run", "--nodes", "2")
+        for member in f"mkdir -p $m; env -C $m {line}", f"echo $m | {line}":
+            for first in (), launcher, (*launcher, "--max-restarts", "1"):
+                with self.subTest(member=member, first=first):
+                    job = self.start(*first, "sh", "-c", f"for m in a b; do {member} || exit; done",
+                                     env=variables)
+                    self.assertEqual(job.finish(), 1, job.text)
+                    self.assertRegex(job.text, "mismatch: .*without a name")
+                    self.assertNotRegex(job.text, "restart 1 of|restored|rank .: saved")
+                    self.await_end_of_all()
+                    self.assertEqual(list(self.dir.glob("*")), [])
+
     def test_the_option_names_a_job_whose_arguments_input_and_folder_may_change(self):
         options = f"--nodes 2 --job ice --checkpoint-dir {self.dir}"
         self.succeeds(self.launch(options, SAVER, "save=1", "unfinished"))

@@ -33,6 +33,8 @@ def expected_files():
 
 
 class Recording:
+    program = "recording_rank"
+
     def record(self, work, scripts, arguments="after append", options="--max-restarts 3"):
         """Runs recording_rank in the folder `work`. A script's key is RANK-STEP-ATTEMPT."""
         work.mkdir(exist_ok=True)
@@ -40,7 +42,7 @@ class Recording:
             (work / f"at-{at}").write_text(script)
         # libgfortran's own OPEN takes two of its locks in both orders.
         sanitizer = os.environ.get("TSAN_OPTIONS", "") + " detect_deadlocks=0"
-        return self.launch(f"--nodes 2 {options}", "env", "-C", work, BIN / "recording_rank",
+        return self.launch(f"--nodes 2 {options}", "env", "-C", work, BIN / self.program,
                            *arguments.split(), env={"TSAN_OPTIONS": sanitizer})
 
     def assert_whole(self, work):
@@ -75,6 +77,10 @@ class Kills(Recording, LaunchTest):
 
     def test_plain_units_that_are_registered_before_it(self):
         self.check("before asis", *self.FAULTS)
+
+    def test_units_of_a_static_hidden_and_stripped_library(self):
+        self.program = "static_recording_rank"
+        self.check("after append", self.FAULTS[0])
 
     def test_an_earlier_runs_text_is_kept_or_replaced_as_the_open_says(self):
         for position, kept in ("append", b"old\n"), ("asis", b""):
