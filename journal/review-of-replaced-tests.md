@@ -10,6 +10,8 @@ Verdicts come from reading the differences. Only the added tests were run.
 | A failed asynchronous Fortran write ends the attempt | On a registered unit and a full disk, the checkpoint hung in `INQUIRE`. [An old bug](bugs/failed-asynchronous-io-hangs-after-checkpoint.md) was back. |
 | `until_done.sbatch` beside other jobs in its folder | Beside a finished job of another name, it exited with 0 and ran nothing. Only its comment and the changelog forbade a shared folder. |
 
+Both are fixed, with tests in `restart.units.FullDisks` and `launch.until_done.Requeues`.
+
 ## Weaker, and made strict again
 
 | Test | Gap | Now |

@@ -72,6 +72,10 @@ contains
       call give_up(file, "it is open, but no longer as a unit")
       return
     end if
+    if (.not. awaits_transfers(file%unit)) then
+      call give_up(file, "an asynchronous transfer has failed. Is its disk full?")
+      return
+    end if
     ! gfortran reports no error here, but leaves errno.
     write_error = take_write_error()
     flush (file%unit, iostat=error, iomsg=message)
@@ -103,6 +107,18 @@ contains
       end if
     end if
     flush_unit = 0
+  end function
+
+  ! A FLUSH that met such an error would keep the unit locked. gfortran shows it only through ERR.
+  logical function awaits_transfers(unit)
+    integer, intent(in) :: unit
+    character(16) :: is_asynchronous
+
+    awaits_transfers = .false.
+    inquire (unit, asynchronous=is_asynchronous)
+    if (is_asynchronous == "YES") wait (unit, err=1)
+    awaits_transfers = .true.
+1   continue
   end function
 
   integer(c_int) function seek_unit(file, position) bind(c, name="")

@@ -17,10 +17,12 @@
 # These seconds must be enough to write one checkpoint.
 #SBATCH --signal=B:USR1@120
 
-# A job that is queued again keeps its id. All nodes must share the folder, and no other run may.
+# A job that is queued again keeps its id. All nodes must share the folder. A program that names
+# its own jobs needs the folder for itself.
 export LANDFALL_CHECKPOINT_DIR=${LANDFALL_CHECKPOINT_DIR:-$PWD/checkpoints-$SLURM_JOB_ID}
 export LANDFALL_JOB=${LANDFALL_JOB:-model}
-landfall finished "$LANDFALL_CHECKPOINT_DIR" 2> /dev/null && exit
+run=$LANDFALL_CHECKPOINT_DIR/$LANDFALL_JOB
+landfall finished "$run" 2> /dev/null && echo "$run has finished before" >&2 && exit
 
 # The number of an array's last member names the whole array.
 job=$SLURM_JOB_ID
@@ -38,8 +40,9 @@ status=$?
 
 # A program that was told to end may exit with 0 before it has finished.
 if [[ ! $time_is_up ]]; then
-  [[ $status == 0 && -e $LANDFALL_CHECKPOINT_DIR ]] || exit $status
-  landfall finish "$LANDFALL_CHECKPOINT_DIR"
+  [[ -e $run ]] || run=$LANDFALL_CHECKPOINT_DIR
+  [[ $status == 0 && -e $run ]] || exit $status
+  landfall finish "$run"
   status=$?
   ((status == 75)) || exit $status
 fi

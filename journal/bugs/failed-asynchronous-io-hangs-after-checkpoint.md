@@ -8,11 +8,8 @@ and the program's `WAIT` hung.
 **Cause** `FLUSH` collects the error of such a transfer, and then returns with the unit still locked. The next call on it waits for ever.
 Nor did the checkpoint look at the outcome, only at `errno`.
 
-**Fix** The checkpoint asks `INQUIRE(PENDING=)` until the unit is idle, which collects no error. If the last transfer was a `READ`,
-the unit gets no `FLUSH`, and the error is left to the program. If a `FLUSH` does meet an error, the checkpoint releases the lock and fails.
+**Fix** A checkpoint flushes only registered units. It first does a `WAIT` on one that is asynchronous, and fails if that takes its `ERR` branch. `IOSTAT` stays 0 there, so a first fix that looked at it confirmed the checkpoint.
 
-**Cost** A `READ` that fails after more than a second, or on a pipe or a file that is open twice, can fail the checkpoint, if its unit may also
-be written. The bound keeps a thread that is always busy from holding the checkpoint for ever.
+**Cost** It also takes the error of a `READ` on a registered unit.
 
-**Test** `restart.fortran_units.*`: `test_a_failed_asynchronous_read_is_left_to_the_program` and
-`test_a_failed_asynchronous_write_ends_the_attempt`.
+**Test** `restart.units.FullDisks`. An independent reviewer (a model) found that the first version of registered units hung in the same way.

@@ -38,11 +38,14 @@ class Requeues(SlurmTest):
         self.assertIn("state=COMPLETED", text)
         self.assertEqual((text.count("restored 3 whole"), text.count(": done")), (2, 2), text)
 
-    def test_a_finished_run_that_is_submitted_again_does_not_run(self):
-        options = f"--export=PATH,LANDFALL_CHECKPOINT_DIR={self.folder}/saved"
-        text = self.run_task("exec saving_rank restore save=3", options, f"""{AWAIT_END}
-            {SUBMIT} {options} {SCRIPT} /bin/false""")
-        self.assertEqual(text.count("state=COMPLETED"), 3, text)  # The first is listed twice.
+    def test_a_finished_run_is_not_run_again_and_its_neighbour_is(self):
+        def options(name):
+            return f"--export=PATH,LANDFALL_CHECKPOINT_DIR={self.folder}/saved,LANDFALL_JOB={name}"
+        text = self.run_task("exec saving_rank restore save=3", options("sea"), f"""({AWAIT_END})
+            {SUBMIT} {options("sea")} {SCRIPT} /bin/false
+            {SUBMIT} {options("ice")} {SCRIPT} saving_rank save=5""")
+        self.assertEqual(text.count("state=COMPLETED"), 4, text)  # The first is listed twice.
+        self.assertEqual(text.count("saved 5"), 2, text)
 
     def test_shifts_go_on_under_export_and_fail_once_the_allocations_are_used_up(self):
         text = self.run_task("exec saving_rank restore save=3 unfinished",

@@ -6,6 +6,7 @@ program misusing_rank
   type(lf_error) :: error
   integer, target :: state = 0
   integer :: step = 0, unit, stat
+  integer, allocatable, asynchronous :: field(:)
   character(16) :: how
 
   call get_command_argument(1, how)
@@ -31,6 +32,11 @@ program misusing_rank
       close (20)
       open (newunit=unit, file="data", position="append")
       write (unit, "(a)") "more"
+    case ("too_large")
+      allocate (field(5000000), source=1)
+      open (newunit=unit, file="data", access="stream", position="append", asynchronous="yes")
+      call lf_register_output(job, unit)
+      write (unit, asynchronous="yes") field
     case ("bad_units")
       open (20, file="data", action="read")
       open (21, status="scratch")

@@ -146,6 +146,12 @@ class FullDisks(Recording, MountTest):
             with self.subTest(name):
                 self.check(name, {"0-28-0": self.FILL}, "No space left")
 
+    def test_also_if_the_write_was_asynchronous(self):
+        job = self.launch("--max-restarts 1", "env", "-C", self.small, BIN / "misusing_rank",
+                          "too_large")
+        self.fails(job, "data: an asynchronous transfer has failed")
+        self.assertFalse((self.small / "seen").exists())
+
     def test_so_does_one_that_has_room_again(self):
         for name in "text", "records", "stream":
             with self.subTest(name):
