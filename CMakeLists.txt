@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Landfall VERSION 0.5.1 LANGUAGES C CXX
+project(Landfall VERSION 0.6.0 LANGUAGES C CXX
         DESCRIPTION "Put-based collectives over a symmetric heap")
 
 include(cmake/Build.cmake)
