@@ -97,7 +97,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [handing-on](handing-on.md) | A launcher that is told to end gives its pieces to an heir, and a job leaves a slow machine within a checkpoint. | |
 | [parity](parity.md) | A plain second copy, since parity is slower and outlives less. | |
 | [job-names](job-names.md) | A checkpoint belongs to a named job. | |
-| [end-of-a-run](end-of-a-run.md) | Who marks a run as finished, and what a repeated line does. |
+| [end-of-a-run](end-of-a-run.md) | Who marks a run as finished, and what a repeated line does. | |
 | [one-command](one-command.md) | A deputy on each host starts its launcher, and the job ends with the command. | |
 | [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |
 | [first-start](first-start.md) | Launchers that are started by hand need a folder or the word that there is none, and equal commands. | |
