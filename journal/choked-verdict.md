@@ -123,7 +123,7 @@ About one error in 1,000 of either suite still comes just after 5 s. Its datagra
 
 A fresh seed, `long_confirmation` 6300000427, split a step on a path with 1 s of delay and 1% loss. One engine had every decision, so it had nothing to wait for. It settled before it could
 learn that the other's decision had been lost. An engine now repeats such decisions as it settles, in up to four datagrams for each contact. Waiting for the receipt would put off every error on such a path.
-That makes the split far rarer, but not impossible. The tests are `sim.long_confirmation.last_decision_is_repeated`, and the same of `lossy_confirmation`.
+That makes the split far rarer, but not impossible. The test is `sim.directed.decision_lost_until_parting`.
 
 ## What is left
 

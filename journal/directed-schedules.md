@@ -40,11 +40,11 @@ The exact patch of each part is its line in `tests/directed/parts.cmake`. Each p
 | `crash_before_vote` | `verdict_presumes_nothing` | P5 |
 | `block_of_last_step`, on lanes only | `blocks_name_their_step` | P1 or P5 |
 
-P2 itself has no directed schedule. A draft held all acknowledgments until after the commit, and passed with the planted `resend_after_commit` too.
+`blocks_between_steps` was added for P2 [in the review](#the-review). An earlier draft held all acknowledgments until after the commit, and passed with the planted `resend_after_commit` too.
 
 ## The seeds that guard P6
 
-Names are those of CTest in 0.5.1, without `sim.`, and † marks an expected failure. No seed has been deleted. The fifth column was measured on 0.5.1, with all parts but `choking`.
+Names are those of CTest in 0.5.1, without `sim.`, and † marks an expected failure. [The review](#the-review) has deleted seven of these tests. The fifth column was measured on 0.5.1, with all parts but `choking`.
 The pinned tests also bound how late their errors are (P4). A directed schedule allows no late error unless it says so, but does not hold those bounds on those networks.
 
 | Test | Seeds | Came with | Mechanism | Parts that it still needs | Directed schedule: the parts without which it fails |
@@ -135,3 +135,37 @@ Each of these drafts split a step in the unchanged library. The first three aske
   `far_decision_lost` is the expected failure.
 
 The two schedules at 16 kbit/s came out the same in every seed only with 7 nodes, or 7 and 8. Errors in `heartbeats_fill_ports` take up to 37 s, so it allows 40, where a first draft allowed 24.
+
+## The review
+
+By an independent reviewer (a model), who wrote none of the above.
+
+**The mechanism holds.** An event that never comes, a rule without a match and a misspelt part each fail their test. The parts match the code of their fixes where that was compared (`47026ff8`, `4f992da2`, `0ae2a45a`).
+The 15 replays of the table were played again without each part of the votes and the verdict, and gave its fifth column.
+
+A pinned test was deleted only if every part of its fix has a schedule that fails without it, and a range of seeds of its kind still allows no late error.
+
+| Deleted | Schedules | Range that holds P4 |
+|---|---|---|
+| `hidden_decision.deposit_is_ahead_of_the_data` | `data_behind_decision`, `data_before_decision` | `hidden_decision`, 20 seeds, new |
+| `slow_port_faults.late_decision` | `decisions_behind_slow_port` | `slow_port_faults`, 30 |
+| `in_turn.ranks_wait_for_a_verdict_that_is_put_off` | `news_at_deadline` | `in_turn`, 500 |
+| `long_confirmation.last_decision_is_repeated` | `decision_lost_until_parting`, `far_decision` | `long_confirmation`, 200 |
+| `lossy_confirmation.last_decision_is_repeated` | The same, and `question_before_echo` | `lossy_confirmation_20`, 500, with four times the loss |
+| `lossy_confirmation.last_echo_is_repeated` | `echoes_lost_until_parting`, `verdict_stands_before_echo`, `first_of_many_decisions_lost` | The same |
+| `overlaps.leaving_once_differed` | `deaf_node_at_leaving` | `overlaps`, 1,500, and `deaf_at_leaving`, 150 |
+
+| Kept | Why |
+|---|---|
+| `slow_node_follows_the_verdict` | It allows no late or wrong error on a network whose range allows 32 in 60. |
+| The four replays of `lossy_verdict` | They allow no late error under random loss, where the range allows two. All four still fail without `repairs`. |
+| Both `floods_split_no_step`, `relayed_or_lost_decision`, `nobody_settles_alone`, and again `decisions_get_through` | A part of the fix has no schedule. |
+| The other expected failures | They bound how late an error is: by 20 s at 24 kbit/s, for example, where `heartbeats_fill_ports` allows 40. The two open splits show that random schedules reach them. |
+
+**P2.** In `blocks_between_steps` rank 0 has returned from a step and overwritten its area. Before it releases that, it gets a block that its own resend had overtaken, and blocks of the next step on the same area.
+That is done for all three kinds of memory, on both drivers. No one expression guards this, since the region is gone by then. So the parts `closing.stops_late_blocks` and `closing.stops_early_blocks` put such a block
+where the last one landed. With each, 500 of 500 seeds break P2, and without, 300 of 300 pass. Two drafts were too loose: from five nodes on, the standing credit may allow no early block, and only a node's first rank reads its socket in a barrier.
+
+**The third wrong guess hid a real split.** With reordering, `news_at_deadline` splits a step in 7 of 600 seeds. The author took the engine for paused, but it stands for one that waits 0.28 s for a core, and
+[the guarantees](../docs/guarantees.md#silence) count that as running. Its ranks give up at 4.75 s, whatever it waits for, and say "not agreed". The schedule rightly does without reordering, since it must fail only without its part.
+The split is now the expected failure `starved_at_deadline`, in every seed. The two other schedules that do without reordering pass 600 of 600 seeds with it.

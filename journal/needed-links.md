@@ -45,3 +45,39 @@ Two planted bugs hold both halves. `farewell_never_needs_its_link` must show as 
 
 `cards_and_faults` 57 and two seeds of `long_path` are [still faulted wrongly](bugs/judges-fault-lawful-schedules.md), as at `7ea058b`: other calls are open there, so there is no rest.
 Seed 57 was also replayed under the kinder rule, which allowed its error 5 s from the real need. It now runs with `--errors-by 10700`, which allows 40 ms more than it takes, and so 3.7 s.
+
+## The review
+
+By an independent reviewer (a model), who wrote none of the above. **The argument holds.**
+
+- **The traces.** In `tellers` 98 and `dropped_plan` 7700582 the one call that is open during the cut has its `mismatch` within 0.4 s. No other begins until 2.6 s or more after the link is back, but for the `leave` that waits for its own node.
+  "Silence" asks for an error only where a call needs the link, so P7 forbids one. `tellers` 28 is a third such seed.
+- **The judges.** A rest needs a computing rank on every node, and no open call but such a `leave`. Outside rests the judge of needs is that of `7ea058b`, and stricter than `--calls-end-needs`.
+  It is kinder than both earlier releases only about losses in a rest, as said above, and there they asked for more than P4 does. `cards_and_faults` 57 takes 10.66 s of its 10.7.
+  One excuse since `7ea058b` remains, `has_slow_verdict`: in `choked_return`, which is newer, it asks for P6 as written and no more.
+- **The promises.** P4 and P6 name further limits. The last copy of a restore, the stopped clocks and the slowest ports were admitted before. The loss of a last decision on a long path is new, and is not proved forced, so it stays a known issue.
+
+Seven bugs were planted, and 880 seeds of six suites were judged with and without the rule. **No bug got past the rule in a seed that the old judge had caught**, leaving out the seeds in which that judge faults the unchanged library.
+
+| Planted bug | Seeds that show it, under either judge |
+|---|--:|
+| A connection that was once excused is never needed again | 4 |
+| A need that follows an excuse counts 3 s late | 18 |
+| A vote that its target misses needs no link | 161 |
+| A put that has been sent needs no link | 0 |
+| The votes of a `leave`, or asks and notices, need no link; a vote of an undecided step counts as a farewell's | 0 each |
+
+No suite aims at a call that follows a rest while the link is still dead. `sim.directed.step_after_rest` now does: it allows no alarm in 6 s of rest, and demands the error within 5 s of the next call.
+`sim.directed.put_over_dead_link` catches the fourth bug. Each fails in 100 of 100 seeds without its parts. The last three bugs may be harmless: a trial of the first ended in time all the same.
+
+**The protocol.** A woken engine withdraws only in the moment after a pause of over 1 s, and a wait for a core alone is none. P6 does not bind it then.
+40 suites were run from seed 8,800,000,000, with 46,699 schedules. None broke any promise but P4.
+
+| Suite | Seeds | Fail now | At `fd5331a3` |
+|---|--:|--:|---|
+| `latest_echo` | 500 | 0 | 82 |
+| `returning_engine` | 1,500 | 1, by 0.06 s | 25, with that one |
+| `lossy_verdict` | 500 | 1, by 0.04 s | That seed fails alike. |
+| `slow_port_faults` | 200 | 1, by 0.31 s | That seed fails alike. |
+| `lossy_dead_link` | 1,000 | 2 slow steps taken for hangs, which pass with `--crawl` | Those seeds fail alike. |
+| `choked_return` | 100 | 17 late errors | 17 |

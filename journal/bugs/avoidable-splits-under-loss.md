@@ -31,4 +31,4 @@ The new suite `choked_return` aims at that: 14 of 1,000 schedules differ on the 
 
 **Cost.** A few more datagrams during a verdict. Nodes that now see their queue wait for it: 78 of 300 errors of `hidden_vote_of_many` are late, where 56 were.
 
-**Tests.** `sim.lossy_confirmation.last_echo_is_repeated`, `sim.lossy_confirmation_20.1`, `sim.choked_verdict_24.*`, `sim.hidden_verdict.agrees` and `sim.choked_return.agrees`.
+**Tests.** `sim.directed.echoes_lost_until_parting`, `sim.directed.verdict_stands_before_echo`, `sim.directed.first_of_many_decisions_lost`, `sim.lossy_confirmation_20.1`, `sim.choked_verdict_24.*`, `sim.hidden_verdict.agrees` and `sim.choked_return.agrees`.

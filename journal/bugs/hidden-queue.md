@@ -78,6 +78,6 @@ other. Adding the unproven queue to the lease might save them, but would break P
 tried.
 
 **Test**. `sim.hidden_vote_of_many.slow_node_follows_the_verdict`, `sim.hidden_vote.agrees`,
-`sim.hidden_vote_of_many.agrees` and `sim.hidden_decision.deposit_is_ahead_of_the_data` allow no split.
+`sim.hidden_vote_of_many.agrees` and `sim.directed.data_behind_decision` allow no split.
 `sim.unseen_verdict.split`, `sim.pause_hides_queue.job_ends`, `sim.hidden_queue_cut.wrong_node`, `sim.queued_vote_lost_node.wrong_node` and
 `sim.hidden_queue_pause.job_ends` expect the failures that are left.

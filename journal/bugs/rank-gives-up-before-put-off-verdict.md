@@ -12,4 +12,4 @@ deadline, and killed the engine.
 
 **Cost**. The ranks get their error only with the verdict that was put off, and so later than before.
 
-**Test**. `sim.in_turn.ranks_wait_for_a_verdict_that_is_put_off`.
+**Test**. `sim.directed.news_at_deadline`.

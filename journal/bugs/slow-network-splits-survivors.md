@@ -27,5 +27,5 @@ A node whose every datagram is held up unseen beyond the deadline still counts a
 **Cost**. Where the deadline and a right answer conflict, the error is late: see `late-errors-behind-slow-port.md`.
 The formats of heartbeats and alarms changed.
 
-**Test**. `sim.slow_silence.agrees`, `sim.slow_port_faults.late_decision`,
+**Test**. `sim.slow_silence.agrees`, `sim.directed.decisions_behind_slow_port`,
 `sim.long_path.1`, `planted.verdict_ends_by_the_clock`.

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
-add_library(directed OBJECT main.cpp play.cpp program.cpp queue_schedules.cpp step_schedules.cpp
-                            verdict_schedules.cpp)
+add_library(directed OBJECT link_schedules.cpp main.cpp play.cpp program.cpp queue_schedules.cpp
+                            step_schedules.cpp verdict_schedules.cpp)
 target_link_libraries(directed PUBLIC simulator PRIVATE CLI11::CLI11)
 add_executable(direct)
 target_link_libraries(direct PRIVATE directed simulator)
@@ -55,7 +55,11 @@ endfunction()
 schedule(late_block "P[15]" vote_awaits_blocks)
 schedule(late_entry P5 vote_awaits_entries)
 schedule(block_of_last_step "P[125]" blocks_name_their_step)
+schedule(blocks_between_steps P2 closing.stops_late_blocks closing.stops_early_blocks)
 schedule(crash_before_vote P5 verdict_presumes_nothing)
+
+schedule(step_after_rest "P[47]" spent_vote_is_excused excuse_ends_with_a_need)
+schedule(put_over_dead_link P4 put_needs_its_link)
 
 schedule(vote_of_pair_behind_data P6 confirmation following doubts_for_the_lost)
 schedule(vote_behind_data P6 following doubts_for_the_lost)
@@ -90,3 +94,4 @@ open_split(both_ways_hidden)
 open_split(heartbeats_hide_verdict)
 # Likewise: journal/directed-schedules.md.
 open_split(far_decision_lost)
+open_split(starved_at_deadline)

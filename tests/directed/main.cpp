@@ -6,8 +6,8 @@
 int main(int argc, char** argv) {
   namespace directed = landfall::directed;
   std::map<std::string, const directed::Schedule*> schedules;
-  for (const auto some :
-       {directed::step_schedules(), directed::queue_schedules(), directed::verdict_schedules()}) {
+  for (const auto some : {directed::step_schedules(), directed::link_schedules(),
+                          directed::queue_schedules(), directed::verdict_schedules()}) {
     for (const directed::Schedule& schedule : some) schedules[schedule.name] = &schedule;
   }
 

@@ -2,6 +2,8 @@
 # `direct_without` computes the second expression where the library computes the first.
 #
 # part(NAME FILE EXPRESSION STAND_IN [TEXT_BEFORE_IT])
+#
+# Leaving out A.B leaves out A too.
 
 # P1, P2 and P5.
 part(vote_awaits_blocks collective/step.cpp "transfer_->is_complete()" "true")
@@ -11,8 +13,26 @@ part(blocks_name_their_step transport/udp/udp_endpoint.cpp "from.receive(datagra
 part(blocks_name_their_step collective/rank_mover.cpp "bytes.size()" "planted::is_stray ? 0 : bytes.size()" "landed_ += ")
 part(blocks_name_their_step rma/order_reader.cpp "std::exchange(unreported_, unreported_ + bytes.size()) == 0"
      "!planted::is_stray && std::exchange(unreported_, unreported_ + bytes.size()) == 0")
+part(closing transport/udp/udp_endpoint.cpp "node.job.socket_bytes"
+     "directed::old_places.forget(), node.job.socket_bytes" "transit_(")
+part(closing transport/udp/step_traffic.cpp "block.header.address"
+     "directed::old_places.expect(&socket_, block), block.header.address" "const Address& address = ")
+part(closing collective/rank_mover.cpp "true"
+     "directed::old_places.note(receive.at(block).data() + offset), true" ")\;\n  return ")
+part(closing rma/order_reader.cpp "order_.is_ordinary"
+     "directed::old_places.note(order_.is_ordinary ? nullptr : hull_ + place), order_.is_ordinary" "offset\;\n  if (")
+part(closing.stops_late_blocks transport/udp/connection.cpp "socket_.counts.duplicates.add()"
+     "directed::old_places.write(&socket_, piece)")
+part(closing.stops_early_blocks transport/udp/step_traffic.cpp "early_.emplace_back(block)"
+     "directed::old_places.write(&socket_, block), early_.emplace_back(block)")
 part(verdict_presumes_nothing failure/control.cpp "agreement_.decisions()"
      "planted::presume_committed(ledger_.undecided())")
+
+# A dead link ends the job only while a call needs it.
+part(spent_vote_is_excused transport/udp/connection_probes.cpp "highest == Stake::missed_vote" "true")
+part(put_needs_its_link transport/udp/connection_probes.cpp "piece.kind == Kind::cancel" "true")
+part(excuse_ends_with_a_need transport/udp/connection_probes.cpp "highest == Stake::needed"
+     "highest == Stake::needed && excused_at_ == Time{}")
 
 # A decision does not depend on the node that has it.
 part(confirmation vote/ballot.cpp "decision.header.needs_confirmation != 0" "false")

@@ -133,7 +133,12 @@ void Play::release(Rule& rule) const {
 
 Play::Fate Play::on_send(int from, int to, int thread, const Outgoing& datagram) {
   on_moment();
-  Sent sent{from, to, datagram.header.kind, thread == kControl, datagram.payload.size(), {}, {}};
+  Sent sent{.from = from,
+            .to = to,
+            .peer = datagram.peer,
+            .kind = datagram.header.kind,
+            .is_of_engine = thread == kControl,
+            .bytes = datagram.payload.size()};
   Bytes payload = datagram.payload;
   const bool is_whole = (datagram.header.flags & kFragment) == 0;
   if (is_whole && sent.kind == Kind::message) sent.vote = take<VoteHeader>(payload);

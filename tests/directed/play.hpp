@@ -14,11 +14,12 @@ using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 struct Sent {
   int from;  ///< Nodes.
   int to;
+  int peer;  ///< A rank if it goes to a rank's socket, and otherwise the node.
   Kind kind;
-  bool is_of_engine;               ///< Between control threads.
-  std::size_t bytes;               ///< Of its payload.
-  std::optional<VoteHeader> vote;  ///< Also of a deposit or a receipt.
-  std::optional<Alarm> alarm;      ///< Empty for a fragment of one.
+  bool is_of_engine;                 ///< Between control threads.
+  std::size_t bytes;                 ///< Of its payload.
+  std::optional<VoteHeader> vote{};  ///< Also of a deposit or a receipt.
+  std::optional<Alarm> alarm{};      ///< Empty for a fragment of one.
 };
 
 /// Something that must happen in a schedule, which fails otherwise.

@@ -64,6 +64,11 @@ int Program::exchange(const NodeList& team, Pattern pattern, std::uint64_t bytes
   return step;
 }
 
+void Program::set_memory(int step, sim::Memory::Kind kind) {
+  std::uint64_t& seed = script_.calls[step].seed;
+  while (seed % 2 != 0 || sim::memory_of(seed, 0) != kind) ++seed;
+}
+
 void Program::emit(int step, Type type) {
   for (const int rank : script_.teams[script_.calls[step].team])
     script_.programs[rank].push_back({type, step});

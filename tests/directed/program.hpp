@@ -1,5 +1,6 @@
 #pragma once
 
+#include "memory.hpp"
 #include "script.hpp"
 
 namespace landfall::directed {
@@ -21,6 +22,9 @@ class Program {
   int sum(const NodeList& team);
   /// The first of `team` is the root. Up to `bytes` go from one node to another.
   int exchange(const NodeList& team, Pattern pattern, std::uint64_t bytes = 8 << 10);
+
+  /// All its members then have that kind of memory. Otherwise the seed decides.
+  void set_memory(int step, sim::Memory::Kind kind);
 
   void start(int step);
   void finish(int step);

@@ -15,6 +15,8 @@ struct Schedule {
 
 /// P1, P2 and P5.
 std::span<const Schedule> step_schedules();
+/// P4 and P7, where a link is dead.
+std::span<const Schedule> link_schedules();
 /// P6, where a node's datagrams wait behind its data.
 std::span<const Schedule> queue_schedules();
 /// P6, where a verdict meets loss, distance and its deadline.

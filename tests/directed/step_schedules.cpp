@@ -3,6 +3,8 @@
 namespace landfall::directed {
 namespace {
 
+using sim::Memory;
+
 bool is_block(const Sent& sent) { return sent.kind == Kind::put; }
 
 /// The blocks from node 1 to node 0 are lost for far longer than any vote takes.
@@ -55,6 +57,45 @@ void block_of_last_step(Play& play) {
   }
 }
 
+/// Node 0 has returned from a step and written to its receive area. Before it releases that, it
+/// gets a block that its own resend had overtaken, and blocks of the next step on the same area.
+void send_between_steps(Play& play, const Event& begin, Memory::Kind kind) {
+  const auto is_to_rank_0 = [](const Sent& sent) { return is_block(sent) && sent.peer == 0; };
+  const auto exchange = [&](Memory::Kind each) {
+    const int step = play.program.exchange(play.all_nodes(), Pattern::alltoall, 2 << 10);
+    play.program.set_memory(step, each);
+    return step;
+  };
+  for (const int node : play.all_nodes()) play.program.await(node, begin.number);
+  const Event& passed = play.all_passed(play.program.run(exchange(kind)));
+  const Event& written = play.later(passed, 20ms);
+  play.delay("the blocks to rank 0", is_to_rank_0).from(begin).at_most(1).until(written);
+  const Event& early = *play.watch("the early blocks", is_to_rank_0).from(written).first;
+  const Event& release = play.later(early, 20ms);
+
+  // A rank reads its socket only while it has some step open.
+  const int other = play.program.barrier(play.all_nodes());
+  play.drop("the votes to node 0",
+            [&play, other](const Sent& sent) { return play.is_of(sent, other) && sent.to == 0; })
+      .until(release);
+  play.program.start(other);
+  for (const int node : play.all_nodes())
+    play.program.await(node, (node == 0 ? release : written).number);
+  // Blocks from symmetric memory would wait for node 0 to enter.
+  play.program.run(exchange(Memory::Kind::ordinary));
+  play.program.finish(other);
+}
+
+/// In larger jobs the standing credit may be too small for an early block.
+void blocks_between_steps(Play& play) {
+  using enum Memory::Kind;
+  play.scenario.credit_bytes = 4 << 20;
+  for (const Memory::Kind kind : {symmetric, own, ordinary}) {
+    const int step = play.program.run(play.program.barrier(play.all_nodes()));
+    send_between_steps(play, play.all_passed(step), kind);
+  }
+}
+
 /// The last node crashes before it enters, when another has voted.
 void crash_before_vote(Play& play) {
   const int victim = play.nodes() - 1;
@@ -74,6 +115,7 @@ constexpr Schedule kSchedules[] = {
     {"late_block", 2, 9, late_block},
     {"late_entry", 3, 9, late_entry},
     {"block_of_last_step", 2, 9, block_of_last_step},
+    {"blocks_between_steps", 2, 4, blocks_between_steps},
     {"crash_before_vote", 2, 9, crash_before_vote},
 };
 

@@ -235,21 +235,31 @@ void lull_of_a_trip(Play& play) {
                    [&](const Event& echo) -> const Event& { return play.later(echo, 220ms); });
 }
 
-/// The decision puts off the asker's verdict at the last moment. Its engine then misses the beats
-/// that would tell its ranks.
-void news_at_deadline(Play& play) {
+/// The decision sets out at the last moment of the asker's verdict, which this returns.
+Event& hold_news(Play& play) {
   draw_delay(play, 20us, 1ms);
   sow(play, {});
   const auto age = [&play] { return play.status(kAsker).beat.load().age_ms * 1ms; };
   const auto due = std::make_shared<const Event*>();
   Event& near = play.when("the asker's deadline is near", [age] { return age() >= 4300ms; });
   near.then([&play, &near, age, due] { *due = &play.later(near, 4590ms - age()); });
-  const Event& news =
+  Event& news =
       play.when("it is all but due", [due] { return *due != nullptr && (*due)->has_happened(); });
   interrupt_holder(play, [&](const Event& /*echo*/) -> const Event& { return news; });
+  return news;
+}
+
+/// It puts the verdict off. The asker's engine then misses the beats that would tell its ranks.
+void news_at_deadline(Play& play) {
+  const Event& news = hold_news(play);
   play.later(news, play.scenario.weather.delay + 1ms).then([&play] {
     starve(play, kAsker, 280ms);
   });
+}
+
+/// The engine loses its core just before it comes, and the ranks give up. This is an open bug.
+void starved_at_deadline(Play& play) {
+  hold_news(play).then([&play] { starve(play, kAsker, 280ms); });
 }
 
 /// One try in each round trip would take far too long.
@@ -331,6 +341,7 @@ constexpr Schedule kSchedules[] = {
     {"floods_lost_among_heartbeats", 3, 3, floods_lost_among_heartbeats},
     {"lull_of_a_trip", 3, 3, lull_of_a_trip},
     {"news_at_deadline", 3, 3, news_at_deadline},
+    {"starved_at_deadline", 3, 3, starved_at_deadline},
     {"decisions_lost_again_and_again", 3, 3, decisions_lost_again_and_again},
     {"decisions_behind_slow_port", 3, 3, decisions_behind_slow_port},
     {"choked_ports", 6, 8, choked_ports},

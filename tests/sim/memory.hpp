@@ -4,6 +4,7 @@
 #include <map>
 #include <memory_resource>
 
+#include "dice.hpp"
 #include "heaps.hpp"
 #include "shm/job_map.hpp"
 #include "shm/node_memory.hpp"
@@ -75,5 +76,10 @@ class Memory final : public NodeMemory {
   std::map<std::uint64_t, std::uint64_t> sizes_;
   std::multimap<std::uint64_t, std::uint64_t> free_;
 };
+
+/// In half of the calls the members differ in their kind of memory.
+inline Memory::Kind memory_of(std::uint64_t call_seed, int rank) {
+  return static_cast<Memory::Kind>(hash_of(call_seed, call_seed % 2 * rank) % 3);
+}
 
 }  // namespace landfall::sim

@@ -68,8 +68,8 @@ class Rank {
   bool is_over() const;
 
   void run_caller();
-  /// False if the instruction must wait. It is then tried again.
   void begin(const Instruction& instruction);
+  /// False if the instruction must wait. It is then tried again.
   bool attempt(const Instruction& instruction);
   void fail(const Instruction& instruction);
   bool retry_after(Duration pause);

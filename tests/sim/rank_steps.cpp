@@ -36,8 +36,7 @@ std::unique_ptr<Schedule> Rank::schedule_step(int call, const Part& part) {
         span_of({part.send.extent.offset, std::max(part.send.extent.bytes, part.arguments.bytes)});
     exchange.receive_layout = exchange.send_layout;
   }
-  // In half of the calls the members differ in their kind of memory.
-  node_memory_.kind = static_cast<Memory::Kind>(hash_of(called.seed, called.seed % 2 * rank_) % 3);
+  node_memory_.kind = memory_of(called.seed, rank_);
   const std::uint64_t lent = stage_.scenario.lends_pages ? hash_of(called.seed, rank_, 1) : 0;
   node_memory_.lending = {(lent & 1) == 0, lent >> 8 | lent >> 12, lent >> 16 | lent >> 18};
   if ((lent & 0b10000) != 0) node_memory_.kind = Memory::Kind::ordinary;
