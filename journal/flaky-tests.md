@@ -26,3 +26,11 @@ Yields first counted as sleeps of 1 µs, and a planted spin passed: so short a s
 
 Found by reading, and never seen to fail: tests that let go of a probed port, launchers of Open MPI that shared a
 session folder, and two sleeps in place of conditions.
+
+## After the four rules
+
+| Test | Cause | Fix |
+|---|---|---|
+| `restart.units.PowerCuts`, "nothing was lost" | A run with a folder now syncs its whole machine as it finishes. Another test's did so just before the cut, which also blunts the other power cuts. | All four run alone. No assertion changed. |
+| `restart.checkpoints.Fortran` hung under TSan | Its program waited with `execute_command_line`, which flushes all units, and so waited for its own thread's `read`. No call of Landfall was on the stack. | It calls `sleep`. |
+| `restart.checkpoint_in_fortran_constructor` hung | A `thread_local` with a destructor needs the loader's lock. | The flush of Fortran's log keeps its state in a static. |

@@ -54,3 +54,5 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   set_property(TEST restart.mpi_members.Members restart.mpi_members.Suspensions APPEND PROPERTY ENVIRONMENT
                PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart)
 endif()
+# As in tests/restart: another run's sync would save what the power cut is to lose.
+set_tests_properties(restart.registered.PowerCuts PROPERTIES RUN_SERIAL ON)

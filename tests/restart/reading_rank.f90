@@ -15,6 +15,10 @@ program reading_rank
       type(c_ptr), value :: attributes, argument
       type(c_funptr), value :: body
     end subroutine
+    integer(c_int) function sleep_for(seconds) bind(c, name="sleep")
+      import
+      integer(c_int), value :: seconds
+    end function
     subroutine await_input() bind(c)
     end subroutine
   end interface
@@ -37,7 +41,8 @@ program reading_rank
   else if (step == 0) then
     print "(a)", "buffered"
     call pthread_create(thread, c_null_ptr, c_funloc(await_input), c_null_ptr)
-    call execute_command_line("sleep 1")
+    ! Not through execute_command_line, which flushes all units, and so would wait for the thread.
+    error = sleep_for(1)
     print "(a)", "beside the thread"
     call lf_checkpoint(job, 1, [lf_array(state)])
     call raise(9)
