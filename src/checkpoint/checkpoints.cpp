@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <climits>
-#include <fstream>
 #include <map>
 
 #include "base/format.hpp"
 #include "base/hash.hpp"
+#include "base/machine.hpp"
 #include "checkpoint/keepers.hpp"
 #include "shm/vote_header.hpp"
 
@@ -37,14 +36,10 @@ std::string find_switches() {
 }
 
 Site find_own_site(const Holder& holder) {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  std::array<char, HOST_NAME_MAX + 1> host{};
-  ::gethostname(host.data(), host.size() - 1);
   const std::string domain = settings_from_environment().failure_domain;
   const LauncherNumbers numbers = holder.numbers();
-  return {hash_text(boot),  hash_text(host.data()), hash_text(domain), hash_text(find_switches()),
-          numbers.launcher, numbers.coordinates};
+  return {hash_text(boot_id()),       hash_text(host_name()), hash_text(domain),
+          hash_text(find_switches()), numbers.launcher,       numbers.coordinates};
 }
 
 /// By node, as each one's first rank has it.

@@ -4,11 +4,10 @@
 #include <sodium.h>
 #include <sys/stat.h>
 
-#include <fstream>
-
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
 #include "base/hash.hpp"
+#include "base/machine.hpp"
 #include "base/mapping.hpp"
 #include "base/version.hpp"
 #include "runtime/port_range.hpp"
@@ -49,15 +48,11 @@ CpuSet usable_cpus(const Settings& settings) {
 }
 
 std::string introduce(const Settings& settings, const HeapRequest& heap) {
-  // Clones of a running virtual machine share their boot id.
-  std::string boot;
-  std::array<char, 256> name{};
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  gethostname(name.data(), name.size() - 1);
   struct stat network {};
   checked(stat("/proc/thread-self/ns/net", &network), "identify the network namespace");
 
-  const std::uint64_t machine = fingerprint(boot + name.data());
+  // Clones of a running virtual machine share their boot id.
+  const std::uint64_t machine = fingerprint(boot_id() + host_name());
   const std::uint64_t host = hash_of(machine, network.st_ino);
   const std::vector<MemoryLimit> limits = memory_limits();
   Identity identity{machine,

@@ -20,6 +20,7 @@
 #include "base/fd.hpp"
 #include "base/hash.hpp"
 #include "base/log.hpp"
+#include "base/machine.hpp"
 #include "base/quiet_thread.hpp"
 #include "base/scope_exit.hpp"
 #include "bootstrap/launcher_link.hpp"
@@ -48,12 +49,6 @@ std::int64_t ticks_since_boot() noexcept {
 }
 
 const std::int64_t kProgramStart = ticks_since_boot();
-
-std::string boot_id() {
-  std::string boot;
-  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
-  return boot;
-}
 
 /// In ticks since the boot. Empty if the process cannot be seen from here.
 std::string start_time_of(pid_t pid) {

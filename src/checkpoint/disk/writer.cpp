@@ -4,9 +4,7 @@
 #include <fmt/format.h>
 #include <sys/prctl.h>
 
-#include <climits>
 #include <csignal>
-#include <fstream>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -15,6 +13,7 @@
 #include "base/format.hpp"
 #include "base/hash.hpp"
 #include "base/log.hpp"
+#include "base/machine.hpp"
 #include "base/version.hpp"
 #include "base/waiting.hpp"
 #include "bootstrap/launcher_ending.hpp"
@@ -38,10 +37,7 @@ constexpr Duration kLongestPause = 500ms;
 constexpr int kNiceness = 10;
 
 Claim describe_machine(std::uint64_t id) {
-  std::array<char, HOST_NAME_MAX + 1> host{};
-  ::gethostname(host.data(), host.size() - 1);
-  Claim claim{.owner = {}, .id = id, .host = host.data(), .boot = {}};
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> claim.boot;
+  Claim claim{.owner = {}, .id = id, .host = host_name(), .boot = boot_id()};
   // It names the launcher's socket, which each attempt has anew.
   if (const auto link = environment_value(kLinkVariable))
     claim.launch = hash_text(claim.boot + *link);

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/fd.hpp"
+#include "base/machine.hpp"
 #include "launcher/pmi/own_user.hpp"
 #include "launcher/pmi/requests.hpp"
 
@@ -64,10 +65,7 @@ std::string list_ranks(int node) {
 
 /// PMIx knows nodes by name, and several launchers may have one host name.
 std::string name_node(int node) {
-  if (node != served->own_node()) return fmt::format("landfall-node-{}", node);
-  std::array<char, 256> name{};
-  ::gethostname(name.data(), name.size() - 1);
-  return name.data();
+  return node == served->own_node() ? host_name() : fmt::format("landfall-node-{}", node);
 }
 
 void add_maps(Facts& facts) {

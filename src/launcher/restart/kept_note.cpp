@@ -5,11 +5,11 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
-#include <fstream>
 #include <thread>
 
 #include "base/bytes.hpp"
 #include "base/hash.hpp"
+#include "base/machine.hpp"
 #include "launcher/own_files.hpp"
 
 namespace landfall {
@@ -20,11 +20,7 @@ constexpr std::chrono::seconds kLongestSyncAtExit(2);
 constexpr const char* kRemoved = "removed";
 
 /// /dev/shm may lie on a disk, where a crash would leave an outdated file.
-std::uint64_t hash_of_boot() {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  return hash_text(boot);
-}
+std::uint64_t hash_of_boot() { return hash_text(boot_id()); }
 
 /// Begins each file.
 struct NoteOrigin {
