@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "bootstrap/launcher_checkpoints.hpp"
 #include "runtime/memory.hpp"
 
 namespace landfall {
@@ -14,12 +15,30 @@ class Area {
   explicit Area(Memory& memory) : memory_(&memory) {}
 
   /// Loses the contents. Throws Error(Code::out_of_memory), and is then empty.
-  void resize(std::uint64_t bytes);
-  void free();
+  void resize(std::uint64_t bytes) {
+    if (bytes > capacity_) {
+      free();
+      offset_ = memory_->allocate_private(bytes);
+      capacity_ = bytes;
+    }
+    size_ = bytes;
+  }
 
-  std::span<std::byte> bytes() const;
-  const Fd& file() const;
-  std::uint64_t offset_in_file() const;
+  void free() {
+    if (capacity_ != 0) memory_->release(offset_);
+    size_ = capacity_ = 0;
+  }
+
+  std::span<std::byte> bytes() const {
+    if (size_ == 0) return {};
+    return {memory_->at({offset_, capacity_}), size_};
+  }
+
+  /// The rank's own memory file lasts as long as its checkpoints do, so the result does not own it.
+  HeldPiece place(CheckpointPiece piece, std::uint64_t offset = 0) const {
+    piece.offset = kMemoryStart + offset_ + offset;
+    return {piece, {std::shared_ptr<void>(), &memory_->file()}};
+  }
 
  private:
   Memory* memory_;

@@ -13,8 +13,6 @@
 namespace landfall {
 namespace {
 
-using Counts = std::vector<std::uint64_t>;
-
 /// Small enough for votes to carry, since a larger allreduce takes memory that one rank may lack.
 template <class Values>
 void take_maxima(const Job& job, Values& values) {
@@ -35,39 +33,29 @@ std::string find_switches() {
   return path.substr(0, end);
 }
 
-Site find_own_site(const Holder& holder) {
-  const std::string domain = settings_from_environment().failure_domain;
-  const LauncherNumbers numbers = holder.numbers();
-  return {hash_text(boot_id()),       hash_text(host_name()), hash_text(domain),
-          hash_text(find_switches()), numbers.launcher,       numbers.coordinates};
-}
-
 /// By node, as each one's first rank has it.
-std::vector<Site> find_sites(const Job& job, const Site& own, bool is_first) {
+std::vector<Site> find_sites(const Job& job, const LauncherNumbers& numbers, bool is_first) {
   std::vector<Site> sites(job.nodes());
-  for (const auto field : {&Site::boot, &Site::host, &Site::domain, &Site::leaf, &Site::launcher,
-                           &Site::coordinates}) {
-    std::vector<std::uint64_t> values(job.nodes());
-    if (is_first) values[job.node()] = own.*field;
-    take_maxima(job, values);
-    for (int node = 0; node < job.nodes(); ++node) sites[node].*field = values[node];
+  if (is_first) {
+    sites[job.node()] = {hash_text(boot_id()),
+                         hash_text(host_name()),
+                         hash_text(settings_from_environment().failure_domain),
+                         hash_text(find_switches()),
+                         numbers.launcher,
+                         numbers.coordinates};
   }
+  std::span bytes(reinterpret_cast<std::uint8_t*>(sites.data()), sites.size() * sizeof(Site));
+  take_maxima(job, bytes);
   return sites;
 }
 
 /// Of second copies, and of third ones.
-std::array<std::vector<int>, 2> find_keepers(const Job& job, const Holder& holder) {
+std::array<std::vector<int>, 2> find_keepers(const Job& job, const LauncherNumbers& numbers) {
   std::vector<int> node_of(job.size());
   for (int rank = 0; rank < job.size(); ++rank) node_of[rank] = job.node_of(rank);
   const bool is_first = std::ranges::find(node_of, job.node()) == node_of.begin() + job.rank();
-  const std::vector<Site> sites = find_sites(job, find_own_site(holder), is_first);
+  const std::vector<Site> sites = find_sites(job, numbers, is_first);
   return {choose_keepers(node_of, sites), choose_third_keepers(node_of, sites)};
-}
-
-/// The rank's own memory file lasts as long as its checkpoints do, so this does not own it.
-HeldPiece place(CheckpointPiece piece, const Area& area, std::uint64_t offset = 0) {
-  piece.offset = area.offset_in_file() + offset;
-  return {piece, {std::shared_ptr<void>(), &area.file()}};
 }
 
 std::optional<HeldPiece> find_intact(const Offer& offer, int rank, const LongWork::Check& check) {
@@ -87,7 +75,8 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
       holder_(job, registration),
       launched_as_(job.size()),
       rooms_{Room(memory), Room(memory)} {
-  const auto [seconds, thirds] = find_keepers(job, holder_);
+  const LauncherNumbers numbers = holder_.numbers();
+  const auto [seconds, thirds] = find_keepers(job, numbers);
   keepers_ = {seconds[job.rank()], thirds[job.rank()]};
   std::erase(keepers_, -1);
   for (int rank = 0; rank < job.size(); ++rank) {
@@ -96,7 +85,6 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
   }
   launched_as_[job.rank()] = registration.rank();
   take_maxima(job, launched_as_);
-  const LauncherNumbers numbers = holder_.numbers();
   const std::uint64_t run = numbers.run != 0 ? numbers.run : registration.id();
   const std::string& folder = registration.checkpoint_dir();
   outputs.attach({hash_text(registration.name(), run),
@@ -147,15 +135,15 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays, detail::Language 
   if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
     room.is_laid_out = false;
     attempt([&] { room.own.resize(own.bytes); });
-    room.theirs = announce(own, wards_);
+    room.theirs = announce(own, keepers_, wards_);
     // Too little memory for the second checkpoint should show now, not hours later.
     make_room(step, own.bytes, room.theirs, !confirmed_);
     room.is_laid_out = true;
   }
   // Only now have the earlier puts and gets of all ranks landed in the arrays.
   write_sealed_image(arrays, output, room.own.bytes(), check_);
-  std::vector<HeldPiece> pieces = replicate(own, room.theirs);
-  pieces.push_back(place(own, room.own));
+  std::vector<HeldPiece> pieces = replicate(own.bytes, room.theirs);
+  pieces.push_back(room.own.place(own));
   std::ranges::for_each(pieces, take_off_seal);
   commit({step, std::move(pieces)});
   if (progress_.moves) holder_.stop_to_move();
@@ -180,19 +168,13 @@ void Checkpoints::catch_up() {
   progress_ = {std::max(progress_.sequence, known.sequence), known.input, known.moves};
 }
 
-std::vector<CheckpointPiece> Checkpoints::announce(std::optional<CheckpointPiece> own,
-                                                   const std::vector<int>& wards) {
-  const CheckpointPiece mine = own.value_or(CheckpointPiece{});
-  const bool sends = own && !keepers_.empty();
-  Counts to(job_.size());
+std::vector<CheckpointPiece> Checkpoints::announce(const CheckpointPiece& piece,
+                                                   const std::vector<int>& targets,
+                                                   const std::vector<int>& sources) {
   Counts from(job_.size());
-  const Counts starts(job_.size());
-  for (const int keeper : keepers_) to[keeper] = sends ? 1 : 0;
-  for (const int ward : wards) from[ward] = 1;
-  std::vector<CheckpointPiece> theirs(wards.size());
-  exchange([&] {
-    job_.world().alltoallv(std::span(&mine, sends ? 1 : 0), {to, starts}, theirs, {from});
-  });
+  for (const int source : sources) from[source] = sizeof piece;
+  std::vector<CheckpointPiece> theirs(sources.size());
+  exchange(bytes_of(piece), targets, std::as_writable_bytes(std::span(theirs)), from);
   return theirs;
 }
 
@@ -216,23 +198,15 @@ void Checkpoints::make_room(std::uint64_t step, std::uint64_t own_bytes,
   agree(step);
 }
 
-std::vector<HeldPiece> Checkpoints::replicate(std::optional<CheckpointPiece> own,
+std::vector<HeldPiece> Checkpoints::replicate(std::uint64_t own_bytes,
                                               const std::vector<CheckpointPiece>& theirs) {
-  const std::uint64_t sent = own && !keepers_.empty() ? own->bytes : 0;
-  Counts to(job_.size());
   Counts from(job_.size());
-  const Counts starts(job_.size());
-  for (const int keeper : keepers_) to[keeper] = sent;
   for (const CheckpointPiece& piece : theirs) from[piece.rank] = piece.bytes;
-  exchange([&] {
-    job_.world().alltoallv(spare().own.bytes().first(sent), {to, starts}, spare().kept.bytes(),
-                           {from});
-  });
-
+  exchange(spare().own.bytes().first(own_bytes), keepers_, spare().kept.bytes(), from);
   std::vector<HeldPiece> kept;
   std::uint64_t offset = 0;
   for (const CheckpointPiece& piece : theirs) {
-    kept.push_back(place(piece, spare().kept, offset));
+    kept.push_back(spare().kept.place(piece, offset));
     offset += piece.bytes;
   }
   return kept;
@@ -295,11 +269,11 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
     if ((may_stay && !sends) || is_missing[job_.rank()] != 0) return;
     spare().own.resize(image.piece.bytes);
     copy_piece(image, spare().own.bytes(), check_);
-    image = place(image.piece, spare().own);
+    image = spare().own.place(image.piece);
   });
-  const std::optional sent = sends ? std::optional(image.piece) : std::nullopt;
-  const std::vector<CheckpointPiece> theirs = announce(sent, lacking);
-  make_room(offer->step, sends ? image.piece.bytes : 0, theirs, false);
+  const auto theirs = announce(image.piece, sends ? keepers_ : std::vector<int>(), lacking);
+  const std::uint64_t sent = sends ? image.piece.bytes : 0;
+  make_room(offer->step, sent, theirs, false);
   std::ranges::move(replicate(sent, theirs), std::back_inserter(rebuilt.pieces));
   rebuilt.pieces.push_back(image);
   commit(std::move(rebuilt));
@@ -333,9 +307,9 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
 std::optional<Offer> Checkpoints::agree_on_offer() {
   vacate_spare();
   spare().is_laid_out = false;  // Missing pieces pass through it.
-  std::optional<Offer> offer;
   catch_up();
-  attempt([&] { offer = find_offer(); });
+  std::optional<Offer> offer = confirmed_;
+  if (!offer && loss_.empty()) attempt([&] { offer = holder_.fetch(); });
   agree(offer ? std::optional(offer->step) : std::nullopt);
   if (offer) {
     if (disk_) disk_->open(DiskCopies::Purpose::resume_from_memory);
@@ -352,11 +326,6 @@ std::optional<Offer> Checkpoints::agree_on_offer() {
   attempt([&] { holder_.claim(); });
   agree(offer->step);
   return offer;
-}
-
-std::optional<Offer> Checkpoints::find_offer() {
-  if (confirmed_ || !loss_.empty()) return confirmed_;
-  return holder_.fetch();
 }
 
 void Checkpoints::give_up() const {
@@ -385,16 +354,9 @@ bool Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
   agree(offer.step);
   take_maxima(job_, supplier);
 
-  // An heir may have the pieces of many nodes, and no memory for a copy of all.
-  std::vector<std::map<int, int>> rounds;
-  std::vector<std::size_t> turns(job_.size());
   std::vector<int> lost;
   for (int rank = 0; rank < job_.size(); ++rank) {
     if (is_missing[rank] != 0 && supplier[rank] < 0) lost.push_back(rank);
-    if (supplier[rank] < 0) continue;
-    const std::size_t turn = turns[supplier[rank]]++;
-    if (turn == rounds.size()) rounds.emplace_back();
-    rounds[turn][rank] = supplier[rank];
   }
   if (!lost.empty()) {
     loss_ = fmt::format("the checkpoint of step {} is lost: no intact copy is left for {}",
@@ -403,51 +365,50 @@ bool Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t
     if (!disk_ || confirmed_ || disk_->has_loaded()) give_up();
     return false;
   }
-  for (const std::map<int, int>& suppliers : rounds)
-    pass_pieces(offer.step, suppliers, supplies, own);
+  // An heir may have the pieces of many nodes, and no memory for a copy of all. So in each round, a
+  // supplier serves only the first rank that still lacks its piece.
+  while (std::ranges::max(supplier) >= 0) {
+    std::map<int, int> served;  // By supplier.
+    std::vector<int> source;
+    for (int rank = 0; rank < job_.size(); ++rank) {
+      if (supplier[rank] < 0 || !served.emplace(supplier[rank], rank).second) continue;
+      if (rank == job_.rank()) source.push_back(supplier[rank]);
+      supplier[rank] = -1;
+    }
+    const auto mine = served.find(job_.rank());
+    pass_piece(offer.step, mine == served.end() ? nullptr : &supplies.at(mine->second), source,
+               own);
+  }
   spare().kept.free();
   return true;
 }
 
-void Checkpoints::pass_pieces(std::uint64_t step, const std::map<int, int>& suppliers,
-                              const std::map<std::int64_t, HeldPiece>& supplies,
-                              std::optional<HeldPiece>& own) {
-  Counts to(job_.size());
-  Counts from(job_.size());
-  std::optional<HeldPiece> supply;
-  for (const auto& [rank, supplier] : suppliers) {
-    if (rank == job_.rank()) from[supplier] = 1;
-    if (supplier != job_.rank()) continue;
-    to[rank] = 1;
-    supply = supplies.at(rank);
-  }
-  const bool receives = suppliers.contains(job_.rank());
-  const CheckpointPiece sent = supply ? supply->piece : CheckpointPiece{};
-  CheckpointPiece mine;
-  const Team& world = job_.world();
-  exchange([&] {
-    world.alltoallv(std::span(&sent, supply ? 1 : 0), {to}, std::span(&mine, receives ? 1 : 0),
-                    {from});
-  });
-
+void Checkpoints::pass_piece(std::uint64_t step, const HeldPiece* supply,
+                             const std::vector<int>& source, std::optional<HeldPiece>& own) {
+  const CheckpointPiece sent = supply != nullptr ? supply->piece : CheckpointPiece{};
+  const std::vector<int> target(supply != nullptr ? 1 : 0, static_cast<int>(sent.rank));
+  const std::vector<CheckpointPiece> arriving = announce(sent, target, source);
+  const CheckpointPiece mine = source.empty() ? CheckpointPiece{} : arriving[0];
   Area& staging = spare().kept;
   attempt([&] {
     staging.resize(sent.bytes);
-    if (supply) copy_piece(*supply, staging.bytes(), check_);
-    if (receives) spare().own.resize(mine.bytes);
+    if (supply != nullptr) copy_piece(*supply, staging.bytes(), check_);
+    if (!source.empty()) spare().own.resize(mine.bytes);
   });
   agree(step);
-  for (std::uint64_t& count : to) count *= sent.bytes;
-  for (std::uint64_t& count : from) count *= mine.bytes;
-  exchange([&] {
-    world.alltoallv(staging.bytes(), {to}, spare().own.bytes().first(mine.bytes), {from});
-  });
-  if (receives) own = place(mine, spare().own);
+  Counts from(job_.size());
+  if (!source.empty()) from[source[0]] = mine.bytes;
+  exchange(staging.bytes(), target, spare().own.bytes().first(mine.bytes), from);
+  if (!source.empty()) own = spare().own.place(mine);
 }
 
-void Checkpoints::exchange(const std::function<void()>& collective) {
+void Checkpoints::exchange(Bytes sent, const std::vector<int>& targets,
+                           std::span<std::byte> received, const Counts& from) {
+  Counts to(job_.size());
+  for (const int target : targets) to[target] = sent.size();
+  const Counts starts(job_.size());
   try {
-    return collective();
+    job_.world().alltoallv(targets.empty() ? Bytes() : sent, {to, starts}, received, {from});
   } catch (const Error& error) {
     if (error.ends_job()) throw;
     if (error.code() != Code::mismatch) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
 
 #include "checkpoint/area.hpp"
@@ -36,6 +35,8 @@ class Checkpoints {
   void end(bool is_finished) noexcept;
 
  private:
+  using Counts = std::vector<std::uint64_t>;
+
   /// Room for one checkpoint.
   struct Room {
     explicit Room(Memory& memory) : own(memory), kept(memory) {}
@@ -55,32 +56,33 @@ class Checkpoints {
   /// Asks the launcher for `progress_`. An agree() must follow.
   void catch_up();
   std::optional<Offer> agree_on_offer();
-  std::optional<Offer> find_offer();
   /// Ends the job, since a checkpoint that was confirmed is nowhere to be had.
   [[noreturn]] void give_up() const;
   /// Brings each rank that lacks its own piece the other copy, into the spare room. If there is
   /// none, it sets `loss_` and returns false.
   bool fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
                      std::optional<HeldPiece>& own);
-  /// Each rank sends one piece at most. Both maps go by the rank that lacks the piece.
-  void pass_pieces(std::uint64_t step, const std::map<int, int>& suppliers,
-                   const std::map<std::int64_t, HeldPiece>& supplies,
-                   std::optional<HeldPiece>& own);
-  /// Describes `own` to its keeper, and returns what `wards` describe.
-  std::vector<CheckpointPiece> announce(std::optional<CheckpointPiece> own,
-                                        const std::vector<int>& wards);
+  /// Sends `supply` to the rank that lacks it, and gets this rank's own from `source`, if it has
+  /// any.
+  void pass_piece(std::uint64_t step, const HeldPiece* supply, const std::vector<int>& source,
+                  std::optional<HeldPiece>& own);
+  /// Describes `piece` to `targets`, and returns what `sources` describe.
+  std::vector<CheckpointPiece> announce(const CheckpointPiece& piece,
+                                        const std::vector<int>& targets,
+                                        const std::vector<int>& sources);
   /// For `theirs`. Ends with agree().
   void make_room(std::uint64_t step, std::uint64_t own_bytes,
                  const std::vector<CheckpointPiece>& theirs, bool fills_both_rooms);
-  /// Sends `own`, which is in the spare room, to its keeper, and receives `theirs`.
-  std::vector<HeldPiece> replicate(std::optional<CheckpointPiece> own,
+  /// Sends so much of the spare room's own piece to the keepers, and receives `theirs`.
+  std::vector<HeldPiece> replicate(std::uint64_t own_bytes,
                                    const std::vector<CheckpointPiece>& theirs);
   void commit(Offer checkpoint);
   /// Fills the arrays from a checkpoint that is committed.
   void hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t step);
 
-  /// Runs a collective that takes memory. If one rank has none, it throws on all.
-  void exchange(const std::function<void()>& collective);
+  /// Gives each of `targets` all of `sent`. That takes memory. If one rank has none, all throw.
+  void exchange(Bytes sent, const std::vector<int>& targets, std::span<std::byte> received,
+                const Counts& from);
   /// Keeps what `work` throws for agree(). Does nothing if there is such an error already.
   void attempt(const std::function<void()>& work);
   /// Throws on all ranks if one has an error, or if their values of `step` differ. Returns whether

@@ -222,16 +222,15 @@ std::optional<Offer> DiskCopies::load() {
 }
 
 std::optional<HeldPiece> DiskCopies::load_piece(const Fields& key, std::uint64_t step) {
-  CheckpointPiece piece{.rank = job_.rank()};
+  HeldPiece own;
   WriterLine::Answer answer;
   together_([&] {
     answer = read(disk::kDescribe, key);
     if (answer.kind != disk::kAnswer) return;
     aside_.resize(number_at(answer.values, 0));
-    piece = {job_.rank(), aside_.bytes().size(), number_at(answer.values, 1),
-             aside_.offset_in_file()};
+    own = aside_.place({job_.rank(), aside_.bytes().size(), number_at(answer.values, 1)});
     Fields where = key;
-    where.push_back(disk::field_of(piece.offset));
+    where.push_back(disk::field_of(own.piece.offset));
     answer = read(disk::kLoad, where);
   });
   const int first_damaged = job_.world().allreduce(
@@ -239,7 +238,7 @@ std::optional<HeldPiece> DiskCopies::load_piece(const Fields& key, std::uint64_t
   if (first_damaged == job_.rank())
     log_line("passing over the checkpoint of step {}: {}", step, answer.values.at(0));
   if (first_damaged < job_.size()) return std::nullopt;
-  return HeldPiece{piece, {std::shared_ptr<void>(), &aside_.file()}};
+  return own;
 }
 
 void DiskCopies::send_orders() {
