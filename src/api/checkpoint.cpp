@@ -93,7 +93,7 @@ void Job::set_name(std::string_view name) {
     throw Error(Code::invalid_argument,
                 "set_name must come before the first checkpoint, restore or saved_sizes");
   }
-  session_->registration->set_name(parse_job_name(name));
+  session_->registration->name = parse_job_name(name);
 }
 
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays) {
@@ -131,7 +131,7 @@ bool Job::wait_for_disk() {
 
 void Job::mark_unfinished() {
   const Session::Call call(*session_);
-  session_->registration->mark_unfinished();
+  session_->registration->is_unfinished = true;
 }
 
 std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays) {

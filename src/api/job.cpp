@@ -54,7 +54,7 @@ RunEnd agree_on_end(Team::State& world, const Registration& registration, bool h
   const bool was_told = !std::exchange(ignores_signal, false) && launcher_has_told_to_end();
   auto worst =
       static_cast<std::uint64_t>(judge_end({.have_left = true,
-                                            .is_marked_unfinished = registration.is_unfinished(),
+                                            .is_marked_unfinished = registration.is_unfinished,
                                             .was_told_to_end = was_told}));
   world.vote({.operation = Operation::parting,
               .scalar = Scalar::u64,
@@ -64,10 +64,10 @@ RunEnd agree_on_end(Team::State& world, const Registration& registration, bool h
   const auto end = static_cast<RunEnd>(worst);
   Fields news{std::to_string(worst)};
   if (has_checkpoints || end == RunEnd::stopped)
-    news.insert(news.end(), {registration.checkpoint_dir(), registration.name(),
-                             std::to_string(registration.id())});
+    news.insert(news.end(),
+                {registration.checkpoint_dir, registration.name, std::to_string(registration.id)});
   tell_launcher(kJobEndsRequest, std::move(news));
-  if (has_checkpoints && !registration.checkpoint_dir().empty()) guard_exit_status();
+  if (has_checkpoints && !registration.checkpoint_dir.empty()) guard_exit_status();
   return end;
 }
 

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "landfall/error.hpp"
+#include "settings/units.hpp"
 
 namespace landfall {
 
@@ -39,6 +40,10 @@ Fields unpack(std::string_view bytes) {
     bytes.remove_prefix(kLengthBytes + fields.back().size());
   }
   return fields;
+}
+
+std::uint64_t number_at(const Fields& fields, std::size_t index) {
+  return parse_count(fields.at(index), 0, UINT64_MAX);
 }
 
 }  // namespace landfall

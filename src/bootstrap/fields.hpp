@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,5 +20,11 @@ std::size_t read_length(std::string_view bytes);
 std::string pack(const Fields& fields);
 /// Throws Error(Code::startup) if the bytes end inside a field.
 Fields unpack(std::string_view bytes);
+
+inline std::string field_of(std::string text) { return text; }
+inline std::string field_of(std::uint64_t number) { return std::to_string(number); }
+Fields fields_of(const auto&... values) { return {field_of(values)...}; }
+/// Throws Error if that field is no number.
+std::uint64_t number_at(const Fields& fields, std::size_t index);
 
 }  // namespace landfall

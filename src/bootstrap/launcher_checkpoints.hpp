@@ -61,10 +61,10 @@ using InputMark = std::array<std::uint64_t, 2>;
 /// first checkpoint. A socket is attached, for kHeldAnswer, or for kRefusalAnswer if another Job
 /// has the name.
 inline constexpr const char* kClaimRequest = "claim";
-/// Fields: kind, rank. A socket is attached, for the highest sequence that has been stored, an
-/// InputMark, the launchers' numbers for the run, the attempt and this launcher, and 1 if the job
-/// should leave this machine after its next checkpoint, or else 0. Then the last hash that a
-/// kFolderRequest gave, and 1 if this launcher is a coordinator.
+/// Fields: kind, rank. A socket is attached, for the launchers' numbers for the run, the attempt
+/// and this launcher, the last hash that a kFolderRequest gave, and 1 if this launcher is a
+/// coordinator. Then the highest sequence that has been stored, an InputMark, and 1 if the job
+/// should leave this machine after its next checkpoint, or else 0.
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";

@@ -83,13 +83,13 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
     if (seconds[rank] == job.rank() || thirds[rank] == job.rank()) wards_.push_back(rank);
     if (thirds[rank] == job.rank()) third_wards_.push_back(rank);
   }
-  launched_as_[job.rank()] = registration.rank();
+  launched_as_[job.rank()] = registration.rank;
   take_maxima(job, launched_as_);
-  const std::uint64_t run = numbers.run != 0 ? numbers.run : registration.id();
-  const std::string& folder = registration.checkpoint_dir();
-  outputs.attach({hash_text(registration.name(), run),
-                  folder.empty() ? 0 : hash_text(pack({folder, registration.name()})), run,
-                  numbers.attempt, registration.id(), static_cast<std::uint64_t>(job.rank())},
+  const std::uint64_t run = numbers.run != 0 ? numbers.run : registration.id;
+  const std::string& folder = registration.checkpoint_dir;
+  outputs.attach({hash_text(registration.name, run),
+                  folder.empty() ? 0 : hash_text(pack({folder, registration.name})), run,
+                  numbers.attempt, registration.id, static_cast<std::uint64_t>(job.rank())},
                  numbers.run != 0 || !folder.empty());
   if (folder.empty()) return;
   disk_.emplace(job, memory, registration, holder_, [this](const std::function<void()>& work) {
@@ -332,7 +332,7 @@ void Checkpoints::give_up() const {
   const std::string cause =
       fmt::format("{}: {}{}", call_, loss_,
                   disk_ && !confirmed_ && !disk_->has_loaded()
-                      ? ", and none has reached " + registration_.checkpoint_dir()
+                      ? ", and none has reached " + registration_.checkpoint_dir
                       : "");
   job_.abort(cause);
   throw Error(Code::startup, cause);

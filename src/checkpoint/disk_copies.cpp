@@ -33,14 +33,11 @@ std::array<std::uint64_t, 2> draw_addresses(const Job& job) {
 
 bool may_pass(const WriterLine::Answer& answer) {
   if (answer.kind != disk::kFailed || answer.values.size() < 2) return false;
-  const std::uint64_t error = disk::number_at(answer.values, 1);
+  const std::uint64_t error = number_at(answer.values, 1);
   return error == EIO || error == ESTALE || error == ETIMEDOUT;
 }
 
 }  // namespace
-
-using disk::fields_of;
-using disk::number_at;
 
 DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registration,
                        const Holder& holder, Together together)
@@ -55,8 +52,8 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
     ++local_ranks;
     is_first_on_node_ &= rank >= job.rank();
   }
-  const Fields arguments = fields_of(registration.checkpoint_dir(), registration.name(),
-                                     registration.id(), job.node(), job.nodes(), local_ranks);
+  const Fields arguments = fields_of(registration.checkpoint_dir, registration.name,
+                                     registration.id, job.node(), job.nodes(), local_ranks);
   const auto addresses = draw_addresses(job);
   const auto or_give_up = [&](const auto& work) {
     try {
@@ -93,7 +90,7 @@ void DiskCopies::give_up(const std::string& reason) const {
 }
 
 std::string DiskCopies::describe_stall(Duration waited) const {
-  return fmt::format("{} has not answered node {} for {}", registration_.checkpoint_dir(),
+  return fmt::format("{} has not answered node {} for {}", registration_.checkpoint_dir,
                      job_.node(), format_duration(waited));
 }
 
@@ -135,7 +132,7 @@ void DiskCopies::check_nodes(bool may_refuse) {
     problem = fmt::format(
         "{} on node {} is not the folder that node 0 has. It must lie on a file "
         "system that all nodes share",
-        registration_.checkpoint_dir(), job_.node());
+        registration_.checkpoint_dir, job_.node());
   }
   together_([&] {
     if (may_refuse && !problem.empty()) refuse(Code::invalid_argument, problem);
@@ -149,7 +146,7 @@ void DiskCopies::check_nodes(bool may_refuse) {
 }
 
 bool DiskCopies::claim(Purpose purpose) {
-  const disk::Identity self = registration_.identity();
+  const disk::Identity self = registration_.identity;
   const LauncherNumbers numbers = holder_.numbers();
   // Only a job that needs the disk's checkpoint has to wait for a disk that stalls.
   const Duration patience =
@@ -205,7 +202,7 @@ std::optional<Offer> DiskCopies::load() {
     if (claim == 0) {
       const std::string loss = fmt::format(
           "every checkpoint in {} is damaged or missing. To begin afresh, choose another folder",
-          registration_.checkpoint_dir());
+          registration_.checkpoint_dir);
       holder_.note_refusal("found that " + loss);
       give_up(loss);
     }
@@ -215,7 +212,7 @@ std::optional<Offer> DiskCopies::load() {
     if (job_.rank() == 0) {
       line_->ask(disk::kRestored, key, settings_.silence);
       log_line("going back to the {}checkpoint of step {} in {}", has_met_damage ? "older " : "",
-               step, registration_.checkpoint_dir());
+               step, registration_.checkpoint_dir);
     }
     return loaded_ = Offer{step, {*own}};
   }
@@ -230,7 +227,7 @@ std::optional<HeldPiece> DiskCopies::load_piece(const Fields& key, std::uint64_t
     aside_.resize(number_at(answer.values, 0));
     own = aside_.place({job_.rank(), aside_.bytes().size(), number_at(answer.values, 1)});
     Fields where = key;
-    where.push_back(disk::field_of(own.piece.offset));
+    where.push_back(field_of(own.piece.offset));
     answer = read(disk::kLoad, where);
   });
   const int first_damaged = job_.world().allreduce(

@@ -4,10 +4,10 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <climits>
 #include <csignal>
 #include <thread>
 
+#include "base/format.hpp"
 #include "base/hash.hpp"
 #include "base/limit_hint.hpp"
 #include "base/shell.hpp"
@@ -15,7 +15,6 @@
 #include "bootstrap/launcher_ending.hpp"
 #include "checkpoint/flush_output.hpp"
 #include "settings/settings.hpp"
-#include "settings/units.hpp"
 
 namespace landfall {
 
@@ -25,12 +24,11 @@ Holder::Holder(Job& job, const Registration& registration)
     : job_(job),
       registration_(registration),
       silence_(settings_from_environment().silence),
-      socket_(registration.socket()),
-      holds_(socket_ >= 0 &&
-             (!registration.job().empty() || registration.checkpoint_dir().empty())) {
-  const std::uint64_t mine = hash_text(registration.name());
+      socket_(registration.socket_for_restarts()),
+      holds_(socket_ >= 0 && (registration.has_all_ranks || registration.checkpoint_dir.empty())) {
+  const std::uint64_t mine = hash_text(registration.name);
   // The largest of a value and of its complement give its range.
-  const std::uint64_t has_folder = registration.checkpoint_dir().empty() ? 0 : 1;
+  const std::uint64_t has_folder = registration.checkpoint_dir.empty() ? 0 : 1;
   const std::uint64_t is_empty = has_empty_checkpoint_dir() ? 1 : 0;
   std::array range{mine, ~mine, has_folder, ~has_folder, is_empty};
   job.world().allreduce(range, Reduction::max);
@@ -45,13 +43,13 @@ Holder::Holder(Job& job, const Registration& registration)
         Code::mismatch,
         fmt::format("the ranks disagree on the job's name, which is '{}' here: give set_name "
                     "the same on all",
-                    registration.name()));
+                    registration.name));
   }
-  if (registration.name().empty()) require_name();
+  if (registration.name.empty()) require_name();
 }
 
 void Holder::require_name() const {
-  const std::string& folder = registration_.checkpoint_dir();
+  const std::string& folder = registration_.checkpoint_dir;
   std::string reason;
   if (!folder.empty()) {
     reason = fmt::format(
@@ -61,7 +59,7 @@ void Holder::require_name() const {
         quote_for_shell(folder));
   } else {
     if (socket_ < 0) return;
-    const bool is_own = unpack(receive(ask(kOwnCommandRequest, {})).bytes).at(0) == "1";
+    const bool is_own = ask(kOwnCommandRequest).at(0) == "1";
     if (job_.world().allreduce(is_own ? 1 : 0, Reduction::min) != 0) return;
     reason =
         "is in a job without a name, which --max-restarts needs where a script or wrapper starts "
@@ -103,7 +101,7 @@ void Holder::tell(const char* kind, Fields arguments, int attached) const {
   });
 }
 
-Fd Holder::ask(const char* kind, Fields arguments) const {
+Fd Holder::open_question(const char* kind, Fields arguments) const {
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) < 0) {
     give_up("it cannot open a socket to its launcher" + limit_hint(errno));
@@ -121,56 +119,48 @@ Packet Holder::receive(const Fd& answers) const {
 }
 
 void Holder::flush() const {
-  if (socket_ < 0 && registration_.checkpoint_dir().empty()) return;
+  if (socket_ < 0 && registration_.checkpoint_dir.empty()) return;
   // The buffer is gone, so no later checkpoint could be whole. A restart writes it again.
   if (const auto loss = flush_output([&] { job_.check(); })) give_up("its checkpoint " + *loss);
 }
 
 void Holder::claim() {
   if (!holds_ || has_claimed_) return;
-  if (registration_.job().empty()) {
+  if (!registration_.has_all_ranks) {
     const std::string reason = fmt::format(
         "is in a job that has {} of the launcher's {} ranks. Such a job restarts only from the "
         "disk: add --checkpoint-dir{}, or leave out --max-restarts",
-        job_.size(), registration_.ranks(), registration_.name().empty() ? " and --job" : "");
+        job_.size(), registration_.ranks, registration_.name.empty() ? " and --job" : "");
     note_refusal(reason);
     throw Error(Code::mismatch, reason);
   }
-  const Fields answer = unpack(receive(ask(kClaimRequest, registration_.introduction())).bytes);
+  const Fields answer = ask(kClaimRequest, registration_.introduction());
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
   has_claimed_ = true;
 }
 
-AttemptProgress Holder::progress() const {
-  if (!holds_) return {};
-  const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
-  const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
-  return {number(0), {number(1), number(2)}, number(6) != 0};
-}
-
 LauncherNumbers Holder::numbers() const {
   if (socket_ < 0) return {};
-  const Fields answer = unpack(receive(ask(kNewestRequest, {})).bytes);
-  const auto number = [&](int field) { return parse_count(answer.at(field), 0, UINT64_MAX); };
-  return {number(3), number(4), number(5), number(7), number(8)};
+  const Fields answer = ask(kNewestRequest);
+  const auto number = [&](int field) { return number_at(answer, field); };
+  return {number(0), number(1), number(2),
+          number(3), number(4), {number(5), {number(6), number(7)}, number(8) != 0}};
 }
 
 void Holder::note_folder(std::uint64_t view) const {
-  tell(kFolderRequest,
-       {registration_.checkpoint_dir(), registration_.name(), std::to_string(view)});
+  tell(kFolderRequest, fields_of(registration_.checkpoint_dir, registration_.name, view));
 }
 
 void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) const {
   if (!holds_) return;
   pack_by_file(checkpoint.pieces,
                [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
-  receive(ask(kStoredRequest, {registration_.job(), std::to_string(progress.sequence),
-                               std::to_string(checkpoint.step), std::to_string(progress.input[0]),
-                               std::to_string(progress.input[1]), checkpoint.is_base ? "1" : "0"}));
+  ask(kStoredRequest, fields_of(registration_.id, progress.sequence, checkpoint.step,
+                                progress.input[0], progress.input[1], checkpoint.is_base));
 }
 
 void Holder::confirm(std::uint64_t sequence) const {
-  if (holds_) tell(kConfirmedRequest, {registration_.job(), std::to_string(sequence)});
+  if (holds_) tell(kConfirmedRequest, fields_of(registration_.id, sequence));
 }
 
 void Holder::stop_to_move() const {
@@ -179,21 +169,19 @@ void Holder::stop_to_move() const {
   } catch (const Error&) {
     // The first have been killed.
   }
-  while (send_packet(socket_, pack_request(kMovingRequest, {})) == EAGAIN) {
-    std::this_thread::sleep_for(2ms);
-  }
+  registration_.tell(kMovingRequest);
   for (;;) std::raise(SIGSTOP);
 }
 
 std::optional<Offer> Holder::fetch() {
   if (!holds_) return std::nullopt;
-  const Fd answers = ask(kFetchRequest, registration_.introduction());
+  const Fd answers = open_question(kFetchRequest, registration_.introduction());
   const Fields answer = unpack(receive(answers).bytes);
   has_lost_checkpoint_ = answer.at(0) == kLostAnswer;
   if (answer.at(0) == kNothingAnswer || has_lost_checkpoint_) return std::nullopt;
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
-  Offer offer{parse_count(answer.at(1), 0, UINT64_MAX), {}, true};
-  while (offer.pieces.size() < parse_count(answer.at(2), 0, INT_MAX)) {
+  Offer offer{number_at(answer, 1), {}, true};
+  while (offer.pieces.size() < number_at(answer, 2)) {
     Packet packet = receive(answers);
     unpack_pieces(packet.bytes, std::make_shared<const Fd>(std::move(packet.attached)),
                   offer.pieces);

@@ -33,6 +33,7 @@ struct LauncherNumbers {
   std::uint64_t launcher = 0;     ///< Its --node-rank.
   std::uint64_t folder_view = 0;  ///< The last that note_folder() has given it.
   std::uint64_t coordinates = 0;  ///< As in Site.
+  AttemptProgress progress{};
 };
 
 /// A rank's line to the launcher that holds its checkpoints. If the job cannot restart there is
@@ -48,7 +49,7 @@ class Holder {
   /// Before each checkpoint. Throws Error(Code::mismatch) if another Job has this one's name,
   /// or if no restart could get the checkpoint.
   void claim();
-  AttemptProgress progress() const;
+  AttemptProgress progress() const { return holds_ ? numbers().progress : AttemptProgress(); }
   LauncherNumbers numbers() const;
   void note_refusal(const std::string& reason) const { tell(kRefusedRequest, {reason}); }
   /// The Job uses its --checkpoint-dir. `view` is as in disk::Tenancy.
@@ -68,7 +69,11 @@ class Holder {
   void require_name() const;
   void tell(const char* kind, Fields arguments, int attached = -1) const;
   /// Gives the socket on which the launcher answers.
-  Fd ask(const char* kind, Fields arguments) const;
+  Fd open_question(const char* kind, Fields arguments) const;
+  /// Gives its only answer.
+  Fields ask(const char* kind, Fields arguments = {}) const {
+    return unpack(receive(open_question(kind, std::move(arguments))).bytes);
+  }
   Packet receive(const Fd& answers) const;
   /// Ends the job, since the other ranks cannot know that this one has no launcher.
   [[noreturn]] void give_up(const std::string& reason) const;

@@ -1,8 +1,6 @@
 #include "checkpoint/registration.hpp"
 
 #include <sodium.h>
-#include <sys/socket.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -46,61 +44,54 @@ disk::Identity describe_self() {
 }  // namespace
 
 Registration::Registration(const Bootstrap& bootstrap)
-    : command_(hash_of(bootstrap.rank(), hash_text(read_own_command()))) {
+    : own_command(hash_of(bootstrap.rank(), hash_text(read_own_command()))) {
   const auto link = environment_value(kLinkVariable);
   if (!link) return;
-  can_restart_ = environment_value(kRestartsVariable).has_value();
+  can_restart = environment_value(kRestartsVariable).has_value();
   try {
-    rank_ = number_from(kRankVariable);
-    ranks_ = number_from(kSizeVariable);
-    socket_ = open_link(*link).socket;
+    rank = number_from(kRankVariable);
+    ranks = number_from(kSizeVariable);
+    socket = open_link(*link).socket;
   } catch (const Error& error) {
-    trouble_ = error;  // It matters only to a Job that uses checkpoints.
+    trouble = error;  // It matters only to a Job that uses checkpoints.
     return;
   }
-  has_all_ranks_ = bootstrap.size() == ranks_;
-  tell(kJobFormsRequest, {});
+  has_all_ranks = bootstrap.size() == ranks;
+  tell(kJobFormsRequest);
 }
 
 Registration::Shares Registration::shares() const {
-  Shares shares{command_, 0, hash_text(name_own_program())};
+  Shares shares{own_command, 0, hash_text(name_own_program())};
   randombytes_buf(&shares[1], sizeof shares[1]);
   return shares;
 }
 
 void Registration::joined(const Shares& sums) {
   const Settings settings = settings_from_environment();
-  name_ = settings.job;
-  id_ = sums[1];
-  checkpoint_dir_ = settings.checkpoint_dir;
-  if (!checkpoint_dir_.empty()) identity_ = describe_self();
-  identity_.commands = sums[0];
-  programs_ = sums[2];
-  if (has_all_ranks_) job_ = std::to_string(sums[1]);
-  if (can_restart_ || !checkpoint_dir_.empty()) prepare_output();
-  tell(kJobJoinedRequest, {job_});
+  name = settings.job;
+  id = sums[1];
+  checkpoint_dir = settings.checkpoint_dir;
+  if (!checkpoint_dir.empty()) identity = describe_self();
+  identity.commands = sums[0];
+  programs = sums[2];
+  if (can_restart || !checkpoint_dir.empty()) prepare_output();
+  tell(kJobJoinedRequest, {job()});
 }
 
-Fields Registration::introduction() const {
-  return {job_, name_, std::to_string(programs_), std::to_string(identity_.commands)};
+void Registration::left() const { tell(kJobLeftRequest, {job()}); }
+
+void Registration::note_shortage(int lacking_rank) const {
+  if (can_restart && has_all_ranks) tell(kShortageRequest, fields_of(lacking_rank));
 }
 
-void Registration::left() const { tell(kJobLeftRequest, {job_}); }
-
-void Registration::note_shortage(int rank) const {
-  if (can_restart_ && has_all_ranks_) tell(kShortageRequest, {std::to_string(rank)});
-}
-
-int Registration::socket() const {
-  if (!can_restart_) return -1;
-  if (trouble_) throw Error(*trouble_);
-  return socket_;
+int Registration::socket_for_restarts() const {
+  if (!can_restart) return -1;
+  if (trouble) throw Error(*trouble);
+  return socket;
 }
 
 void Registration::tell(const char* kind, Fields arguments) const {
-  if (socket_ < 0) return;
-  const std::string request = pack_request(kind, std::move(arguments));
-  TEMP_FAILURE_RETRY(::send(socket_, request.data(), request.size(), MSG_NOSIGNAL));
+  if (has_launcher()) send_patiently(socket, pack_request(kind, std::move(arguments)), -1);
 }
 
 }  // namespace landfall

@@ -99,7 +99,7 @@ void WriterLine::start_writer(disk::WriterRole role) {
     role = disk::kBackup;
   }
   Fields arguments = arguments_;
-  arguments.push_back(disk::field_of(role));
+  arguments.push_back(field_of(role));
   start_helper(disk::kWriterName, arguments, sockets);
 }
 
@@ -117,7 +117,7 @@ void WriterLine::connect() {
   Fd fresh = connect_locally(LocalName(address_));
   checked(fresh.get(), action);
   const Time deadline = clock_now() + patience_;
-  errno = send_parcel(fresh, pack(disk::fields_of(disk::kHello, rank_, is_first_, is_behind_)),
+  errno = send_parcel(fresh, pack(fields_of(disk::kHello, rank_, is_first_, is_behind_)),
                       {memory_.get()}, deadline);
   // A writer that was killed just now is replaced like any other.
   if (errno != EPIPE && errno != ECONNRESET) checked(-errno, action);
@@ -174,10 +174,10 @@ void WriterLine::handle(Fields message, Fd attached) {
   } else if (kind == disk::kFarewell) {
     is_dismissed_ = true;
   } else if (kind == disk::kStatus) {
-    status_ = {disk::number_at(message, 1), message.at(2) == "1", disk::number_at(message, 3), {}};
-    if (message.at(4) == "1") status_.step_on_disk = disk::number_at(message, 5);
+    status_ = {number_at(message, 1), message.at(2) == "1", number_at(message, 3), {}};
+    if (message.at(4) == "1") status_.step_on_disk = number_at(message, 5);
   } else {
-    const bool is_latest = disk::number_at(message, 1) == serial_;
+    const bool is_latest = number_at(message, 1) == serial_;
     if (is_latest) answer_ = {kind, {message.begin() + 2, message.end()}};
     if (kind != disk::kAnswer && !(is_latest && awaits_answer_))
       log_line("checkpoints cannot go to disk: {}", message.at(2));
@@ -188,7 +188,7 @@ void WriterLine::handle(Fields message, Fd attached) {
     if (asked == letters_.end()) return;
     if (asked->topic == disk::kOpen && kind == disk::kRefused) view_ = disk::kViewWasRefused;
     if (asked->topic == disk::kOpen && kind == disk::kAnswer) {
-      view_ = disk::number_at(message, 3);
+      view_ = number_at(message, 3);
       // A later writer resumes the job, and must not take the folder as a new job would.
       asked->packets[0].first.at(2) = "1";
       if (backup_) backup_->post({asked->topic, 0, asked->packets});
@@ -220,15 +220,15 @@ void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
     for (; next != pieces.end() && next->file->get() == file->get() && message.size() < kMostFields;
          ++next) {
       const CheckpointPiece& piece = next->piece;
-      std::ranges::move(disk::fields_of(job_.node_of(static_cast<int>(piece.rank)), piece.rank,
-                                        piece.offset, piece.bytes, piece.checksum),
+      std::ranges::move(fields_of(job_.node_of(static_cast<int>(piece.rank)), piece.rank,
+                                  piece.offset, piece.bytes, piece.checksum),
                         std::back_inserter(message));
     }
     // Descriptors that wait for a paused writer would use up the limit on those in flight.
     letter.packets.emplace_back(std::move(message), file->get() == memory_.get() ? nullptr : file);
   }
   letter.packets.emplace_back(
-      disk::fields_of(disk::kStored, sequence, step, pieces.size(), pack(output_folders)), nullptr);
+      fields_of(disk::kStored, sequence, step, pieces.size(), pack(output_folders)), nullptr);
   post(std::move(letter));
 }
 
@@ -280,7 +280,7 @@ bool WriterLine::deliver(Duration patience) {
 
 WriterLine::Answer WriterLine::ask(const char* kind, const Fields& arguments, Duration patience) {
   const std::scoped_lock lock(mutex_);
-  Fields question = disk::fields_of(kind, ++serial_);
+  Fields question = fields_of(kind, ++serial_);
   question.insert(question.end(), arguments.begin(), arguments.end());
   answer_ = {};
   awaits_answer_ = true;

@@ -15,7 +15,7 @@ namespace landfall {
 
 class Checkpoints;
 class Outputs;
-class Registration;
+struct Registration;
 
 /// Ends the reason of a rank that aborts because it waits for `rank` in vain.
 std::string name_leaver(int rank);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 
 #include "bootstrap/fields.hpp"
 #include "settings/settings.hpp"
@@ -103,12 +102,5 @@ inline constexpr const char* kRepeated = "repeated";
 inline constexpr const char* kDamaged = "damaged";
 /// The same, and the errno.
 inline constexpr const char* kFailed = "failed";
-
-inline std::string field_of(std::string text) { return text; }
-inline std::string field_of(std::uint64_t number) { return std::to_string(number); }
-Fields fields_of(const auto&... values) { return {field_of(values)...}; }
-inline std::uint64_t number_at(const Fields& fields, std::size_t index) {
-  return std::stoull(fields.at(index));
-}
 
 }  // namespace landfall::disk

@@ -6,13 +6,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/clock.hpp"
 #include "base/limit_hint.hpp"
 #include "bootstrap/packet.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
-#include "settings/units.hpp"
 
 namespace landfall {
 namespace {
@@ -61,8 +59,6 @@ void spread(std::vector<Item> items, std::list<std::future<void>>& futures, Work
   }
 }
 
-std::uint64_t number_in(const std::string& field) { return parse_count(field, 0, UINT64_MAX); }
-
 InputMark mark_of(const InputDigest& input) {
   return {2 * input.bytes + (input.has_ended ? 1 : 0), input.hash};
 }
@@ -70,29 +66,17 @@ InputMark mark_of(const InputDigest& input) {
 InputDigest digest_in(const InputMark& mark) { return {mark[0] / 2, mark[0] % 2 == 1, mark[1]}; }
 
 Owner owner_in(const Fields& request) {
-  return {request[3], number_in(request[4]), number_in(request[5])};
+  return {request[3], number_at(request, 4), number_at(request, 5)};
 }
 
 }  // namespace
 
 void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& launch,
                                       bool coordinates) {
-  launch_ = &launch;
-  coordinates_ = coordinates;
-  run_ = plan.run;
-  launcher_ = launch.seat ? plan.members[launch.seat->node].launcher : 0;
-  ballot_ = plan.ballot;
-  restarts_ = plan.restarts;
-  base_ = plan.base;
-  ownership_ = Ownership(plan.base);
-  refusal_.clear();
-  newest_ = 0;
-  jobs_with_checkpoints_.clear();
-  of_earlier_attempts_.clear();
-  for (const auto& [rank, deposit] : ledger_.deposits_of(base_.origin())) {
-    for (const HeldPiece& held : deposit) of_earlier_attempts_.insert(held.file);
+  attempt_ = {plan, &launch, coordinates};
+  for (const auto& [rank, deposit] : ledger_.deposits_of(attempt_.plan.base.origin())) {
+    for (const HeldPiece& held : deposit) attempt_.files_of_base.insert(held.file);
   }
-  has_been_asked_for_base_ = wants_to_move_ = asked_to_move_ = have_stopped_to_move_ = false;
   ledger_.begin_attempt(launch.seat ? launch.seat->node : 0, plan.base);
 }
 
@@ -190,28 +174,24 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
   const auto require_attached = [&] {
     if (attached) return;
     throw CannotHold(fmt::format("the launcher cannot hold the checkpoint of {}{}",
-                                 launch_->layout.name_rank(rank), limit_hint(EMFILE)));
+                                 attempt_.launch->layout.name_rank(rank), limit_hint(EMFILE)));
   };
   if (is_message(request, kJobJoinedRequest, 2)) {
-    ownership_.note_join(number_in(request[2]), last);
-    refusal_.clear();
+    attempt_.ownership.note_join(number_at(request, 2), last);
+    attempt_.refusal.clear();
   } else if (is_message(request, kJobLeftRequest, 2)) {
     // One rank's word is enough: none has left before all have called for it.
-    if (number_in(request[2]) == last.id.job && !std::exchange(last.sequel.has_left, true)) {
+    if (number_at(request, 2) == last.id.job && !std::exchange(last.sequel.has_left, true)) {
       watch_files(last.origin());
       folder_keeper_.keep();  // A run that has left unfinished may yet restart.
     }
   } else if (is_message(request, kOwnCommandRequest, 1)) {
     require_attached();
-    send_packet(attached.get(), pack({sender == started_[rank] ? "1" : "0"}));
+    answer(rank, fields_of(sender == started_[rank]), attached);
   } else if (is_message(request, kClaimRequest, 5)) {
     require_attached();
-    const auto refusal = ownership_.claim(number_in(request[2]), owner_in(request), last);
-    if (refusal) {
-      refuse(rank, *refusal, attached);
-    } else {
-      send_packet(attached.get(), pack({kHeldAnswer}));
-    }
+    answer(rank, attempt_.ownership.claim(number_at(request, 2), owner_in(request), last),
+           attached);
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
     // A checkpoint asks this before it takes memory.
@@ -221,13 +201,13 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
       answer_newest(rank, attached);
     }
   } else if (is_message(request, kMovingRequest, 1)) {
-    have_stopped_to_move_ = true;
+    attempt_.have_stopped_to_move = true;
   } else if (is_message(request, kFolderRequest, 4)) {
     names_with_folders_.insert(request[3]);
-    folder_keeper_.note_use({request[2], request[3], run_, ballot_});
-    if (const std::uint64_t view = number_in(request[4]); view != 0) folder_view_ = view;
+    folder_keeper_.note_use({request[2], request[3], attempt_.plan.run, attempt_.plan.ballot});
+    if (const std::uint64_t view = number_at(request, 4); view != 0) folder_view_ = view;
   } else if (is_message(request, kRefusedRequest, 2)) {
-    refusal_ = fmt::format("rank {} {}", rank, request[2]);
+    attempt_.refusal = fmt::format("rank {} {}", rank, request[2]);
   } else if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
   } else if (is_message(request, kStoredRequest, 7)) {
@@ -237,21 +217,21 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     }
     require_attached();
     store(rank, request);
-    send_packet(attached.get(), pack({kHeldAnswer}));
+    answer(rank, {kHeldAnswer}, attached);
   } else if (is_message(request, kConfirmedRequest, 3)) {
-    const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
+    const CheckpointId id{attempt_.plan.ballot, number_at(request, 3), number_at(request, 2)};
     discard(ledger_.confirm(id));
     // A restore leaves some pieces where they lie, beside others that are now needless.
-    if (const auto earlier = std::exchange(of_earlier_attempts_, {}); !earlier.empty()) {
+    if (const auto earlier = std::exchange(attempt_.files_of_base, {}); !earlier.empty()) {
       trim_if([&](const File& file) { return earlier.contains(file); });
       is_making_room_ = true;
     }
-    ownership_.note_confirmation();
-    refusal_.clear();
+    attempt_.ownership.note_confirmation();
+    attempt_.refusal.clear();
   } else if (is_message(request, kFetchRequest, 5)) {
     require_attached();
-    has_been_asked_for_base_ = true;
-    jobs_with_checkpoints_.insert(request[2]);
+    attempt_.has_been_asked_for_base = true;
+    attempt_.jobs_with_checkpoints.insert(request[2]);
     answer_fetch(rank, request, attached);
   } else {
     return false;
@@ -260,32 +240,33 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
 }
 
 void CheckpointService::answer_newest(int rank, const Fd& socket) {
-  const StandardInput::State state = rank == 0 ? input_.state() : StandardInput::State{};
-  const InputMark input = mark_of(state.digest);
-  send_packet(
-      socket.get(),
-      pack({std::to_string(newest_), std::to_string(input[0]), std::to_string(input[1]),
-            std::to_string(run_), std::to_string(ballot_), std::to_string(launcher_),
-            wants_to_move_ ? "1" : "0", std::to_string(folder_view_), coordinates_ ? "1" : "0"}));
-  asked_to_move_ |= wants_to_move_;
+  const InputMark input = rank == 0 ? mark_of(input_.state().digest) : mark_of({});
+  const AttemptPlan& plan = attempt_.plan;
+  const auto& seat = attempt_.launch->seat;
+  answer(
+      rank,
+      fields_of(plan.run, plan.ballot, seat ? plan.members[seat->node].launcher : 0, folder_view_,
+                attempt_.coordinates, attempt_.newest, input[0], input[1], attempt_.wants_to_move),
+      socket);
+  attempt_.asked_to_move |= attempt_.wants_to_move;
 }
 
 void CheckpointService::store(int rank, const Fields& request) {
-  const CheckpointId id{ballot_, number_in(request[3]), number_in(request[2])};
+  const CheckpointId id{attempt_.plan.ballot, number_at(request, 3), number_at(request, 2)};
   Deposit deposit = std::exchange(arriving_[rank], {});
   for (const auto& [piece, file] : deposit) {
-    if (piece.launched_as < 0 || piece.launched_as >= launch_->layout.ranks()) {
+    if (piece.launched_as < 0 || piece.launched_as >= attempt_.launch->layout.ranks()) {
       throw Error(Code::startup, "its checkpoint names no rank of the job");
     }
   }
-  Checkpoint checkpoint = ownership_.describe(id, number_in(request[4]));
-  if (number_in(request[7]) != 0) checkpoint.copy_of = base_.origin();
+  Checkpoint checkpoint = attempt_.ownership.describe(id, number_at(request, 4));
+  if (number_at(request, 7) != 0) checkpoint.copy_of = attempt_.plan.base.origin();
   checkpoint.has_folder = names_with_folders_.contains(checkpoint.owner.name);
   ledger_.store(rank, checkpoint, std::move(deposit));
   stored_input_ =
-      std::max(stored_input_, digest_in({number_in(request[5]), number_in(request[6])}));
-  jobs_with_checkpoints_.insert(request[2]);
-  newest_ = std::max(newest_, id.sequence);
+      std::max(stored_input_, digest_in({number_at(request, 5), number_at(request, 6)}));
+  attempt_.jobs_with_checkpoints.insert(request[2]);
+  attempt_.newest = std::max(attempt_.newest, id.sequence);
 }
 
 std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
@@ -298,35 +279,23 @@ std::shared_ptr<const Fd> CheckpointService::share(Fd file) {
   return shared;
 }
 
-Ownership::Verdict CheckpointService::judge_fetch(const Fields& request) {
-  if (request[2].empty()) {
-    if (!base_.exists()) return {};
-    return {.refusal = fmt::format("cannot have the checkpoint of step {}: it is in a job of other "
-                                   "ranks than the checkpoint has",
-                                   base_.step)};
-  }
-  return ownership_.judge(number_in(request[2]), owner_in(request), ledger_.stored());
-}
-
-void CheckpointService::refuse(int rank, const std::string& refusal, const Fd& socket) {
-  if (refusal_.empty()) refusal_ = fmt::format("rank {} {}", rank, refusal);
-  send_packet(socket.get(), pack({kRefusalAnswer, refusal}));
+void CheckpointService::answer(int rank, const Fields& fields, const Fd& socket) {
+  if (fields[0] == kRefusalAnswer && attempt_.refusal.empty())
+    attempt_.refusal = fmt::format("rank {} {}", rank, fields[1]);
+  send_packet(socket.get(), pack(fields));
 }
 
 void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {
-  if (const auto [is_granted, is_lost, refusal] = judge_fetch(request); !is_granted) {
-    if (!refusal.empty()) return refuse(rank, refusal, socket);
-    send_packet(socket.get(), pack({is_lost ? kLostAnswer : kNothingAnswer}));
-    return;
-  }
+  const auto job = request[2].empty() ? std::nullopt : std::optional(number_at(request, 2));
+  const Fields verdict = attempt_.ownership.judge(job, owner_in(request), ledger_.stored());
+  if (verdict[0] != kCheckpointAnswer) return answer(rank, verdict, socket);
   // On a node that has kept its place, each rank gets what it stored itself.
-  const int count = launch_->end_rank() - launch_->first_rank();
+  const int count = attempt_.launch->end_rank() - attempt_.launch->first_rank();
   Deposit mine;
-  for (const auto& [maker, deposit] : ledger_.deposits_of(base_.origin())) {
+  for (const auto& [maker, deposit] : ledger_.deposits_of(attempt_.plan.base.origin())) {
     if ((maker - rank) % count == 0) mine.insert(mine.end(), deposit.begin(), deposit.end());
   }
-  send_packet(socket.get(),
-              pack({kCheckpointAnswer, std::to_string(base_.step), std::to_string(mine.size())}));
+  answer(rank, fields_of(kCheckpointAnswer, attempt_.plan.base.step, mine.size()), socket);
   pack_by_file(
       mine, [&](const std::string& packed, int file) { send_packet(socket.get(), packed, file); });
 }

@@ -56,59 +56,62 @@ class CheckpointService {
   /// Asks the ranks to stop after their next checkpoint, if their program restores it. A move runs
   /// a script from its top, where an earlier Job would find its checkpoint replaced.
   void set_wants_to_move(bool wants) {
-    wants_to_move_ = wants && has_been_asked_for_base_ && jobs_with_checkpoints_.size() == 1;
+    attempt_.wants_to_move =
+        wants && attempt_.has_been_asked_for_base && attempt_.jobs_with_checkpoints.size() == 1;
   }
-  bool asked_to_move() const { return asked_to_move_; }
-  bool have_stopped_to_move() const { return have_stopped_to_move_; }
+  bool asked_to_move() const { return attempt_.asked_to_move; }
+  bool have_stopped_to_move() const { return attempt_.have_stopped_to_move; }
 
-  int restarts() const { return restarts_; }
+  int restarts() const { return attempt_.plan.restarts; }
   /// Why a rank here could not checkpoint or restore, unless a Job has joined or checkpointed
   /// since.
-  const std::string& refusal() const { return refusal_; }
+  const std::string& refusal() const { return attempt_.refusal; }
   Ledger& ledger() { return ledger_; }
   /// Whether a restore or a checkpoint has been confirmed in the last attempt here.
-  bool has_confirmed() const { return ownership_.has_confirmed(); }
+  bool has_confirmed() const { return attempt_.ownership.has_confirmed(); }
   /// What the checkpoints that were stored here may depend on.
   const InputDigest& stored_input() const { return stored_input_; }
 
  private:
   using File = std::shared_ptr<const Fd>;
+  using Files = std::set<std::weak_ptr<const Fd>, std::owner_less<>>;
 
   void trim_if(const std::function<bool(const File&)>& is_unused);
   void watch_files(const CheckpointId& origin);
   void answer_newest(int rank, const Fd& socket);
   void store(int rank, const Fields& request);
   std::shared_ptr<const Fd> share(Fd file);
-  Ownership::Verdict judge_fetch(const Fields& request);
-  void refuse(int rank, const std::string& refusal, const Fd& socket);
+  /// Remembers the first refusal.
+  void answer(int rank, const Fields& fields, const Fd& socket);
   void answer_fetch(int rank, const Fields& request, const Fd& socket);
+
+  /// What each attempt begins anew.
+  struct Attempt {
+    AttemptPlan plan{};
+    const Launch* launch = nullptr;
+    bool coordinates = false;
+    Ownership ownership{plan.base};
+    std::string refusal{};
+    std::uint64_t newest = 0;  ///< The highest sequence that a rank has stored.
+    std::set<std::string> jobs_with_checkpoints{};  ///< They have asked for one, or made one.
+    bool has_been_asked_for_base = false;
+    bool wants_to_move = false;
+    bool asked_to_move = false;
+    bool have_stopped_to_move = false;
+    Files files_of_base{};
+  };
 
   Ledger ledger_;
   StandardInput& input_;
   InputDigest stored_input_;
-  const Launch* launch_ = nullptr;
-  std::uint64_t run_ = 0;
-  int launcher_ = 0;
-  bool coordinates_ = false;
-  std::uint32_t ballot_ = 0;
-  int restarts_ = 0;
-  bool has_been_asked_for_base_ = false;
-  std::set<std::string> jobs_with_checkpoints_;  ///< They have asked for one, or made one.
-  bool wants_to_move_ = false;
-  bool asked_to_move_ = false;
-  bool have_stopped_to_move_ = false;
-  Checkpoint base_;
-  Ownership ownership_;
+  Attempt attempt_;
   FolderKeeper folder_keeper_;
   std::set<std::string> names_with_folders_;
   std::uint64_t folder_view_ = 0;
-  std::string refusal_;
-  std::uint64_t newest_ = 0;      ///< The highest sequence that a rank has stored in this attempt.
-  std::map<int, pid_t> started_;  ///< By rank.
+  std::map<int, pid_t> started_;     ///< By rank.
   std::map<int, Deposit> arriving_;  ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
-  std::set<std::weak_ptr<const Fd>, std::owner_less<>> in_use_;  ///< Of a finished Job.
-  std::set<std::weak_ptr<const Fd>, std::owner_less<>> of_earlier_attempts_;
+  Files in_use_;  ///< Of a finished Job.
   bool is_making_room_ = false;
   std::vector<std::pair<int, Fd>> awaiting_room_;  ///< Ranks, and the sockets for their answers.
   Time next_look_ = kNever;

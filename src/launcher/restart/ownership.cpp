@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
+#include "bootstrap/launcher_checkpoints.hpp"
 #include "checkpoint/disk/folder.hpp"
 #include "landfall/error.hpp"
 
@@ -26,39 +27,43 @@ void Ownership::note_join(std::uint64_t job, Checkpoint& last) {
   if (last.owner.name.empty() && jobs_.contains(last.id.job)) last.sequel.is_shared = true;
 }
 
-std::optional<std::string> Ownership::claim(std::uint64_t job, const Owner& asker,
-                                            Checkpoint& last) {
+Fields Ownership::claim(std::uint64_t job, const Owner& asker, Checkpoint& last) {
   const std::string& name = asker.name;
   if (holders_.try_emplace(name, job).first->second != job) {
     // The error may cause a restart, in which the script skips the first and this Job asks again.
     if (last.exists() && last.owner.name == name) last.sequel.is_shared = true;
-    return fmt::format("is in the second job that checkpoints {}. {}",
-                       name.empty() ? "without a name" : fmt::format("as '{}'", name), kAdvice);
+    return {kRefusalAnswer,
+            fmt::format("is in the second job that checkpoints {}. {}",
+                        name.empty() ? "without a name" : fmt::format("as '{}'", name), kAdvice)};
   }
   owners_[job] = asker;
-  return std::nullopt;
+  return {kHeldAnswer};
 }
 
-Ownership::Verdict Ownership::judge(std::uint64_t job, const Owner& asker, Checkpoint& last) {
+Fields Ownership::judge(std::optional<std::uint64_t> job, const Owner& asker, Checkpoint& last) {
+  const auto refuse = [&](const std::string& why) -> Fields {
+    return {kRefusalAnswer,
+            fmt::format("cannot have the checkpoint of step {}: {}", base_.step, why)};
+  };
+  if (!job && !base_.exists()) return {kNothingAnswer};
+  if (!job) return refuse("it is in a job of other ranks than the checkpoint has");
   const std::string& name = asker.name;
   // Only one Job may do without a name, or it could get another's checkpoint after a restart.
   if (name.empty() || holders_.contains(name)) {
-    if (const auto refusal = claim(job, asker, last)) return {.refusal = *refusal};
+    if (Fields answer = claim(*job, asker, last); answer[0] == kRefusalAnswer) return answer;
   }
-  if (!base_.names.contains(hash_text(name))) return {};
-  if (!base_.exists()) return {.is_lost = true};
+  if (!base_.names.contains(hash_text(name))) return {kNothingAnswer};
+  if (!base_.exists()) return {kLostAnswer};
   if (name != base_.owner.name || base_is_replaced_) {
-    return {.refusal = fmt::format(
+    return {kRefusalAnswer,
+            fmt::format(
                 "cannot have the checkpoint of {}: that of {} has replaced it. Let the script skip "
                 "the jobs that have finished",
                 name_job(name), name_job((base_is_replaced_ ? last : base_).owner.name))};
   }
-  if (const char* doubt = find_doubt(asker)) {
-    return {.refusal = fmt::format("cannot have the checkpoint of step {}: {}. {}", base_.step,
-                                   doubt, kAdvice)};
-  }
-  claim(job, asker, last);
-  return {.is_granted = true};
+  if (const char* doubt = find_doubt(asker)) return refuse(fmt::format("{}. {}", doubt, kAdvice));
+  claim(*job, asker, last);
+  return {kCheckpointAnswer};
 }
 
 const char* Ownership::find_doubt(const Owner& asker) const {

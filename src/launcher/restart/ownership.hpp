@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "bootstrap/fields.hpp"
 #include "launcher/restart/status.hpp"
 
 namespace landfall {
@@ -16,13 +17,6 @@ namespace landfall {
 /// `last` is the newest checkpoint, whose `sequel` these calls keep up to date.
 class Ownership {
  public:
-  /// Neither granted nor refused means that the Job has no checkpoint.
-  struct Verdict {
-    bool is_granted = false;
-    bool is_lost = false;  ///< It has had one, which only the disk can still have.
-    std::string refusal{};
-  };
-
   explicit Ownership(Checkpoint base = {});
 
   void note_join(std::uint64_t job, Checkpoint& last);
@@ -30,10 +24,11 @@ class Ownership {
   void note_confirmation() { base_is_replaced_ = true; }
   bool has_confirmed() const { return base_is_replaced_; }
 
-  /// Before a Job's first checkpoint. Gives a refusal if another Job has the name.
-  std::optional<std::string> claim(std::uint64_t job, const Owner& asker, Checkpoint& last);
-  /// For a restore.
-  Verdict judge(std::uint64_t job, const Owner& asker, Checkpoint& last);
+  /// Gives the answer to a kClaimRequest, which is a refusal if another Job has the name.
+  Fields claim(std::uint64_t job, const Owner& asker, Checkpoint& last);
+  /// Gives the answer to a kFetchRequest, of kCheckpointAnswer only the kind. `job` is empty for a
+  /// Job that has other ranks than the launcher.
+  Fields judge(std::optional<std::uint64_t> job, const Owner& asker, Checkpoint& last);
   /// Throws Error(Code::startup) unless the Job's claim or restore was granted.
   Checkpoint describe(const CheckpointId& id, std::uint64_t step);
 
