@@ -36,7 +36,10 @@ std::optional<Packet> receive_packet(int socket) {
   Packet packet{std::string(kLargestRequest, '\0')};
   Envelope envelope(packet.bytes.data(), packet.bytes.size());
   msghdr* header = &envelope.header;
-  const auto length = ::recvmsg(socket, header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  auto length = ::recvmsg(socket, header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  // If the peer has ended with unread packets, the first read gives only that error.
+  if (length < 0 && errno == ECONNRESET)
+    length = ::recvmsg(socket, header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (length <= 0) return std::nullopt;
   packet.bytes.resize(length);
   for (cmsghdr* item = CMSG_FIRSTHDR(header); item != nullptr; item = CMSG_NXTHDR(header, item)) {

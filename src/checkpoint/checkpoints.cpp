@@ -157,7 +157,7 @@ std::optional<std::uint64_t> Checkpoints::step_on_disk() {
   return disk_ ? disk_->step_on_disk() : std::nullopt;
 }
 
-bool Checkpoints::wait_for_disk() { return disk_ && confirmed_ && disk_->wait(*confirmed_); }
+bool Checkpoints::wait_for_disk() { return disk_ && confirmed_ && disk_->wait(confirmed_->step); }
 
 void Checkpoints::end(bool is_finished) noexcept {
   if (disk_) disk_->end(is_finished && is_of_the_run());

@@ -64,8 +64,8 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
     job.world().barrier();
   };
   or_give_up([&] {
-    line_.emplace(job, memory.file(), addresses[0], arguments, is_first_on_node_,
-                  disk::patience_of(settings_));
+    line_.emplace(job, WriterLine::Setup{memory.file(), addresses[0], arguments, is_first_on_node_,
+                                         disk::patience_of(settings_)});
     if (registration.has_launcher()) line_->add_backup(addresses[1]);
   });
   or_give_up([&] {
@@ -281,31 +281,31 @@ void DiskCopies::confirm(std::uint64_t sequence) {
   if (registration_.has_launcher()) return;
   // A disk that stalls holds up only one checkpoint.
   is_stalled_ = is_stalled_ && line_->owes_answer();
-  if (!on_any_rank(is_stalled_)) wait({stored_step_, {}});
+  if (!on_any_rank(is_stalled_)) wait(stored_step_);
 }
 
 std::optional<std::uint64_t> DiskCopies::step_on_disk() {
-  const disk::Drain::Status status = line_->status();  // A new writer needs every rank's pieces.
+  const disk::DrainStatus status = line_->status();  // A new writer needs every rank's pieces.
   const auto step = job_.rank() == 0 ? status.step_on_disk : std::nullopt;
   std::array<std::uint64_t, 2> known{step.has_value(), step.value_or(0)};
   job_.world().allreduce(known, Reduction::max);
   return known[0] != 0 ? std::optional(known[1]) : std::nullopt;
 }
 
-bool DiskCopies::wait(const Offer& last) {
+bool DiskCopies::wait(std::uint64_t step) {
   if (confirmed_ == 0) {
     // It came from there. Any answer shows that the writer has synced it.
     if (job_.rank() == 0) line_->ask(disk::kIsOnDisk, fields_of(0), disk::patience_of(settings_));
-    return step_on_disk() == last.step;
+    return step_on_disk() == step;
   }
   target_ = confirmed_;
   for (std::uint64_t tries = 0; tries <= WriterLine::kMostLosses; ++tries) {
     const std::uint64_t losses = line_->losses();
-    if (flush(last.step)) return true;
+    if (flush(step)) return true;
     if (!on_any_rank(line_->losses() != losses)) return false;
   }
   if (job_.rank() == 0)
-    log_line("the checkpoint of step {} is not on disk: a writer keeps ending", last.step);
+    log_line("the checkpoint of step {} is not on disk: a writer keeps ending", step);
   return false;
 }
 

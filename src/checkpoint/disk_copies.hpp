@@ -37,8 +37,8 @@ class DiskCopies {
   void confirm(std::uint64_t sequence);
 
   std::optional<std::uint64_t> step_on_disk();
-  /// `last` is the last confirmed checkpoint.
-  bool wait(const Offer& last);
+  /// For the last confirmed checkpoint, which has that step.
+  bool wait(std::uint64_t step);
   /// Not collective.
   void end(bool is_finished) noexcept;
 

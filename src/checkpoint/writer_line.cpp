@@ -41,23 +41,15 @@ bool has_hung_up(const Fd& socket) {
 
 }  // namespace
 
-WriterLine::WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields arguments,
-                       bool is_first, Duration patience, const Fd* watched)
-    : job_(job),
-      rank_(job.rank()),
-      node_(job.node()),
-      memory_(memory),
-      address_(address),
-      arguments_(std::move(arguments)),
-      is_first_(is_first),
-      patience_(patience + 1s),  // The writer gives up first, and says why.
-      watched_(watched) {
-  if (is_first_) {
-    listener_ = listen_locally(LocalName(address_));
+WriterLine::WriterLine(Job& job, Setup setup)
+    : job_(job), rank_(job.rank()), node_(job.node()), setup_(std::move(setup)) {
+  setup_.patience += 1s;  // The writer gives up first, and says why.
+  if (setup_.is_first) {
+    listener_ = listen_locally(LocalName(setup_.address));
     connect();  // A writer without a line would never learn of the job's end.
     start_writer(disk::kFirstWriter);
   }
-  if (watched_ != nullptr) return;
+  if (setup_.watched != nullptr) return;
   OpenLines& lines = open_lines();
   const std::scoped_lock lock(lines.mutex);
   if (lines.process.exchange(::getpid()) != ::getpid()) lines.all.clear();
@@ -87,18 +79,18 @@ void WriterLine::handle_exit() try {
 
 void WriterLine::add_backup(std::uint64_t address) {
   const std::scoped_lock lock(mutex_);
-  backup_ = std::make_unique<WriterLine>(job_, memory_, address, arguments_, is_first_, patience_,
-                                         &listener_);
+  backup_ = std::make_unique<WriterLine>(job_, Setup{setup_.memory, address, setup_.arguments,
+                                                     setup_.is_first, setup_.patience, &listener_});
 }
 
 void WriterLine::start_writer(disk::WriterRole role) {
   std::vector<int> sockets{listener_.get()};
-  if (watched_ != nullptr) {
-    if (!*watched_) return;  // The node's first rank has it.
-    sockets.push_back(watched_->get());
+  if (setup_.watched != nullptr) {
+    if (!*setup_.watched) return;  // The node's first rank has it.
+    sockets.push_back(setup_.watched->get());
     role = disk::kBackup;
   }
-  Fields arguments = arguments_;
+  Fields arguments = setup_.arguments;
   arguments.push_back(field_of(role));
   start_helper(disk::kWriterName, arguments, sockets);
 }
@@ -114,11 +106,11 @@ void WriterLine::connect() {
   const std::scoped_lock lock(mutex_);
   const char* const action = "reach this node's writer of checkpoints";
   is_behind_ = static_cast<bool>(socket_);
-  Fd fresh = connect_locally(LocalName(address_));
+  Fd fresh = connect_locally(LocalName(setup_.address));
   checked(fresh.get(), action);
-  const Time deadline = clock_now() + patience_;
-  errno = send_parcel(fresh, pack(fields_of(disk::kHello, rank_, is_first_, is_behind_)),
-                      {memory_.get()}, deadline);
+  const Time deadline = clock_now() + setup_.patience;
+  errno = send_parcel(fresh, pack(fields_of(disk::kHello, rank_, setup_.is_first, is_behind_)),
+                      {setup_.memory.get()}, deadline);
   // A writer that was killed just now is replaced like any other.
   if (errno != EPIPE && errno != ECONNRESET) checked(-errno, action);
   if (const Fd process = own_pidfd())
@@ -132,8 +124,8 @@ bool WriterLine::catch_up() {
   if (!socket_) return false;
   const bool has_writer = !listener_ || find_writer();
   const bool is_cut = has_hung_up(socket_);
-  read();
-  if (is_cut) read();  // If it left packets unread, the first read gives only that error.
+  while (auto packet = receive_packet(socket_.get()))
+    handle(unpack(packet->bytes), std::move(packet->attached));
   if (is_dismissed_) return false;
   // A line that no writer has accepted yet does not show a writer's end.
   if (is_cut || !has_writer) {
@@ -143,9 +135,10 @@ bool WriterLine::catch_up() {
       if (listener_ && !find_writer()) start_writer(disk::kReplacement);
     } catch (const Error& failure) {
       if (!std::exchange(has_told_of_loss_, true))
-        log_line("{}: {}",
-                 watched_ != nullptr ? "a writer has no backup" : "checkpoints cannot go to disk",
-                 failure.what());
+        log_line(
+            "{}: {}",
+            setup_.watched != nullptr ? "a writer has no backup" : "checkpoints cannot go to disk",
+            failure.what());
       return false;
     }
   }
@@ -159,15 +152,9 @@ bool WriterLine::catch_up() {
   return !is_behind_;
 }
 
-void WriterLine::read() {
-  while (auto packet = receive_packet(socket_.get())) {
-    unanswered_since_ = kNever;
-    has_told_of_silence_ = false;
-    handle(unpack(packet->bytes), std::move(packet->attached));
-  }
-}
-
 void WriterLine::handle(Fields message, Fd attached) {
+  unanswered_since_ = kNever;
+  has_told_of_silence_ = false;
   const std::string& kind = message.at(0);
   if (kind == disk::kPulse) {
     if (attached) listener_ = std::move(attached);
@@ -225,7 +212,8 @@ void WriterLine::store(std::uint64_t sequence, std::uint64_t step,
                         std::back_inserter(message));
     }
     // Descriptors that wait for a paused writer would use up the limit on those in flight.
-    letter.packets.emplace_back(std::move(message), file->get() == memory_.get() ? nullptr : file);
+    letter.packets.emplace_back(std::move(message),
+                                file->get() == setup_.memory.get() ? nullptr : file);
   }
   letter.packets.emplace_back(
       fields_of(disk::kStored, sequence, step, pieces.size(), pack(output_folders)), nullptr);
@@ -240,7 +228,7 @@ void WriterLine::keep_only(std::uint64_t sequence) {
   });
 }
 
-disk::Drain::Status WriterLine::status() {
+disk::DrainStatus WriterLine::status() {
   const std::scoped_lock lock(mutex_);
   catch_up();
   if (clock_now() - disk::kStallWorthTelling > unanswered_since_ &&
@@ -301,7 +289,7 @@ void WriterLine::end(bool is_finished) noexcept {
   try {
     std::erase_if(letters_, [](const Letter& each) { return each.topic == kQuestion; });
     if (is_finished) tell({disk::kFinished});
-    const bool is_written = await(patience_, [&](bool is_sent) {
+    const bool is_written = await(setup_.patience, [&](bool is_sent) {
       if (is_sent) ::shutdown(socket_.get(), SHUT_WR);
       return is_dismissed_;
     });
@@ -322,7 +310,7 @@ void WriterLine::end(bool is_finished) noexcept {
 void WriterLine::hang_up() {
   if (backup_) backup_->hang_up();
   // A paused backup would keep a pipe on stderr open, and with it the rank's script.
-  if (const pid_t own = find_writer().value_or(0); watched_ != nullptr && own > 0)
+  if (const pid_t own = find_writer().value_or(0); setup_.watched != nullptr && own > 0)
     ::kill(own, SIGCONT);
   ::shutdown(socket_.get(), SHUT_WR);  // A forked child may have it too.
   letters_.clear();

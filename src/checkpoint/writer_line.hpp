@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "bootstrap/launcher_checkpoints.hpp"
-#include "checkpoint/disk/drain.hpp"
+#include "checkpoint/disk/orders.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "landfall/job.hpp"
 
@@ -24,10 +24,16 @@ class WriterLine {
   /// So many writers may be lost in one wait.
   static constexpr std::uint64_t kMostLosses = 3;
 
-  /// `arguments` are the writer's. The node's first rank starts it. With `watched`, which is
-  /// another writer's socket, it is that one's backup.
-  WriterLine(Job& job, const Fd& memory, std::uint64_t address, Fields arguments, bool is_first,
-             Duration patience, const Fd* watched = nullptr);
+  struct Setup {
+    const Fd& memory;
+    std::uint64_t address;
+    Fields arguments;  ///< The writer's.
+    bool is_first;     ///< The node's first rank starts the writer.
+    Duration patience;
+    const Fd* watched = nullptr;  ///< For a backup, the socket of its writer.
+  };
+
+  WriterLine(Job& job, Setup setup);
   WriterLine(const WriterLine&) = delete;
   WriterLine& operator=(const WriterLine&) = delete;
   ~WriterLine();
@@ -48,7 +54,7 @@ class WriterLine {
   /// The memory of all other checkpoints may now change.
   void keep_only(std::uint64_t sequence);
   /// Only the node's first rank is told any.
-  disk::Drain::Status status();
+  disk::DrainStatus status();
   bool owes_answer();
   /// From the answer to kOpen, however late that has come. 0 until then.
   std::uint64_t view() const { return view_; }
@@ -80,7 +86,6 @@ class WriterLine {
   void post(Letter letter);
   /// Reads, replaces a lost writer, and sends. Returns whether everything has been sent.
   bool catch_up();
-  void read();
   void hang_up();
   void handle(Fields message, Fd attached);
   /// `is_done` is given the result of catch_up().
@@ -89,12 +94,7 @@ class WriterLine {
   Job& job_;
   int rank_;
   int node_;
-  const Fd& memory_;
-  std::uint64_t address_;
-  Fields arguments_;
-  bool is_first_;
-  Duration patience_;
-  const Fd* watched_;
+  Setup setup_;
   std::atomic<bool> ends_at_exit_ = false;
   std::recursive_mutex mutex_;  ///< Any thread may call exit().
   Fd listener_;                 ///< Every rank holds it, so no other user can take its name.
@@ -108,7 +108,7 @@ class WriterLine {
   bool is_behind_ = false;  ///< It owes kCaughtUp.
   bool is_dismissed_ = false;
   std::uint64_t losses_ = 0;
-  disk::Drain::Status status_;
+  disk::DrainStatus status_;
   Time unanswered_since_ = kNever;
   bool has_told_of_silence_ = false;
   bool has_told_of_loss_ = false;

@@ -76,11 +76,8 @@ void Desk::listen(Duration timeout) {
 void Desk::read(Line& line) {
   if (line.has_ended) return;
   const bool is_last = has_hung_up(line);
-  // If a rank has died with unread packets, the first read gives only that error.
-  for (int tries = is_last ? 2 : 1; tries > 0; --tries) {
-    while (auto packet = receive_packet(line.socket.get()))
-      handle(line, unpack(packet->bytes), std::move(packet->attached));
-  }
+  while (auto packet = receive_packet(line.socket.get()))
+    handle(line, unpack(packet->bytes), std::move(packet->attached));
   if (is_last) line.has_ended = orders_.is_closing = has_changed_ = true;
 }
 
@@ -179,20 +176,16 @@ void Desk::answer(const Request& request, const char* kind, const Fields& values
 
 Desk::Ending Desk::ending() {
   const std::scoped_lock lock(mutex_);
-  return {news_, std::ranges::all_of(lines_, &Line::has_ended),
-          finished_ranks_ == std::ssize(lines_) && !is_cut_short_, !requests_.empty()};
-}
-
-bool Desk::has_all_ranks() {
-  const std::scoped_lock lock(mutex_);
-  return std::ranges::count_if(lines_, &Line::is_up_to_date) >= local_ranks_;
-}
-
-bool Desk::awaits_ranks() {
-  if (has_all_ranks()) return false;
-  const std::scoped_lock lock(mutex_);
-  return std::ranges::none_of(
-      lines_, [](const Line& line) { return line.has_ended && !line.is_up_to_date; });
+  const bool has_all = std::ranges::count_if(lines_, &Line::is_up_to_date) >= local_ranks_;
+  const auto has_ended_behind = [](const Line& line) {
+    return line.has_ended && !line.is_up_to_date;
+  };
+  return {.news = news_,
+          .is_complete = std::ranges::all_of(lines_, &Line::has_ended),
+          .is_finished = finished_ranks_ == std::ssize(lines_) && !is_cut_short_,
+          .has_requests = !requests_.empty(),
+          .has_all_ranks = has_all,
+          .awaits_ranks = !has_all && std::ranges::none_of(lines_, has_ended_behind)};
 }
 
 void Desk::dismiss() {
@@ -207,7 +200,7 @@ void Desk::dismiss() {
 }
 
 void Desk::exit(int status) {
-  const bool has_had_all = has_all_ranks();
+  const bool has_had_all = ending().has_all_ranks;
   if (status == 0) stop_listening(listener_);
   const std::scoped_lock lock(mutex_);
   for (const Line& line : lines_) send_packet(line.socket.get(), pack({kFarewell}));
@@ -229,7 +222,7 @@ void Desk::await_sent_orders() {
   while (std::ranges::any_of(lines_, is_unread)) changed_.wait_for(lock, kLookPeriod);
 }
 
-void Desk::show(const Drain::Status& status) {
+void Desk::show(const DrainStatus& status) {
   const std::scoped_lock lock(mutex_);
   status_ = status;
   send_status();

@@ -7,13 +7,13 @@
 
 #include "base/fd.hpp"
 #include "bootstrap/fields.hpp"
-#include "checkpoint/disk/drain.hpp"
+#include "checkpoint/disk/orders.hpp"
 
 namespace landfall::disk {
 
 /// The writer's side of the lines to its ranks. One thread listens, and never touches the disk.
 /// Another takes the work.
-class Desk final : public Drain::Host {
+class Desk final : public DrainHost {
  public:
   struct Line {
     Fd socket;
@@ -23,7 +23,7 @@ class Desk final : public Drain::Host {
     std::vector<std::tuple<int, std::uint64_t, Source>> arriving{};  ///< Node, rank and image.
     int open_questions = 0;
     bool wants_status = false;
-    Drain::Status shown{};
+    DrainStatus shown{};
     bool is_up_to_date = false;
     bool has_ended = false;
   };
@@ -39,6 +39,8 @@ class Desk final : public Drain::Host {
     bool is_complete = false;
     bool is_finished = false;
     bool has_requests = false;
+    bool has_all_ranks = false;  ///< Each has called, and sent all that an earlier writer had.
+    bool awaits_ranks = false;   ///< That may yet come true.
   };
 
   Desk(Fd listener, int local_ranks) : listener_(std::move(listener)), local_ranks_(local_ranks) {}
@@ -51,10 +53,6 @@ class Desk final : public Drain::Host {
   std::optional<Request> await(std::optional<Duration> timeout);
   void answer(const Request& request, const char* kind, const Fields& values);
   Ending ending();
-  /// Whether each has called, and sent all that an earlier writer had.
-  bool has_all_ranks();
-  /// Whether that may yet come true.
-  bool awaits_ranks();
   /// Lets the ranks go that have ended and wait for the disk.
   void dismiss();
   /// Lets all ranks go.
@@ -62,7 +60,7 @@ class Desk final : public Drain::Host {
 
   Orders orders() override;
   void await_sent_orders() override;
-  void show(const Drain::Status& status) override;
+  void show(const DrainStatus& status) override;
   void say(const std::string& line) override;
 
  private:
@@ -85,7 +83,7 @@ class Desk final : public Drain::Host {
   std::deque<Request> requests_;
   std::map<std::uint64_t, Gathering> gathering_;
   Orders orders_;
-  Drain::Status status_;
+  DrainStatus status_;
   std::uint64_t news_ = 0;
   int finished_ranks_ = 0;
   bool is_cut_short_ = false;

@@ -8,10 +8,7 @@ namespace landfall::disk {
 /// failure of the disk only makes it say so.
 class Drain {
  public:
-  using Status = DrainStatus;
-  using Host = DrainHost;
-
-  Drain(Host& host, Tenancy& tenancy, int node, int nodes)
+  Drain(DrainHost& host, Tenancy& tenancy, int node, int nodes)
       : host_(host), tenancy_(tenancy), scribe_(tenancy, node, nodes), node_(node) {}
   Drain(const Drain&) = delete;
   Drain& operator=(const Drain&) = delete;
@@ -22,9 +19,8 @@ class Drain {
   /// On the other nodes, once node 0 has its claim. Whether this one sees it, or nothing if the
   /// disk is failing. Throws DiskError if it may not write there.
   std::optional<bool> join();
-  /// A restore has passed over this one. It stays until its room is needed.
-  void note_damaged(const Key& key) { retention_.note_damaged(key); }
-  void note_restored(const Key& key, std::uint64_t step) { retention_.note_restored(key, step); }
+  /// For a restore, to say what it has found.
+  Retention& retention() { return retention_; }
 
   /// Call it when the orders change. While it returns true, call it again after a pause.
   bool advance();
@@ -55,11 +51,11 @@ class Drain {
   /// among its files, that must last for `longest_sync` too.
   void await_others(const Snapshot& snapshot, Duration quiet, Duration longest_sync = {});
 
-  Host& host_;
+  DrainHost& host_;
   Tenancy& tenancy_;
   Scribe scribe_;
   int node_;
-  Status status_;
+  DrainStatus status_;
   Reporter reporter_{host_, status_, node_};
   Retention retention_{
       host_, status_, reporter_, tenancy_, scribe_, node_, [this](std::uint64_t sequence) {
@@ -68,7 +64,7 @@ class Drain {
   std::optional<std::pair<Tenancy::Right, Tenancy::Patience>> opening_;
   bool has_waited_in_vain_ = false;  ///< For room, since the last part was written.
   bool is_shared_ = false;           ///< Every node has written a part that this one has seen.
-  std::uint64_t tried_ = 0;          ///< As Status::done, without those whose pieces had not come.
+  std::uint64_t tried_ = 0;  ///< As DrainStatus::done, without those whose pieces had not come.
   /// The steps, by sequence, of those whose part is written here, but that are not yet on disk.
   std::map<std::uint64_t, std::uint64_t> awaited_;
 };

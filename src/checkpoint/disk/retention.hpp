@@ -20,6 +20,7 @@ class Retention {
         node_(node),
         seal_(std::move(seal)) {}
 
+  /// A restore has passed over this one. It stays until its room is needed.
   void note_damaged(const Key& key);
   void note_restored(const Key& key, std::uint64_t step);
   void mark_whole(const Key& key, std::uint64_t step);

@@ -19,6 +19,7 @@
 #include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "checkpoint/disk/desk.hpp"
+#include "checkpoint/disk/drain.hpp"
 #include "checkpoint/disk/owners.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/disk/writer_link.hpp"
@@ -143,7 +144,7 @@ class Writer {
         if (std::exchange(closed_at, ending.news) != ending.news) drain_.close();
         if (ending.is_complete) {
           // If a rank is missing, the backup still needs the folder.
-          if (node_ == 0 && desk_.has_all_ranks()) drain_.release(ending.is_finished);
+          if (node_ == 0 && desk_.ending().has_all_ranks) drain_.release(ending.is_finished);
           desk_.exit(0);
         }
         if (const Desk::Ending now = desk_.ending(); !now.is_complete && now.news == ending.news)
@@ -166,7 +167,7 @@ class Writer {
   /// Each rank calls a new writer only once it misses the old one.
   void await_ranks() {
     if (!std::exchange(is_replacement_, false)) return;
-    for (Duration waited{}; desk_.awaits_ranks(); waited += kTick, storage_.sleep(kTick)) {
+    for (Duration waited{}; desk_.ending().awaits_ranks; waited += kTick, storage_.sleep(kTick)) {
       // The backup needs the other half.
       if (waited < std::min(time_to_notice(), patience_of(settings_) / 2)) continue;
       return log_line(
@@ -219,7 +220,7 @@ class Writer {
     if (key != read_key_) read_record_ = folder_.record_of(key);
     read_key_ = key;
     const Piece& piece = read_record_.pieces.at(line.rank);
-    if (kind == kRestored) drain_.note_restored(key, read_record_.step);
+    if (kind == kRestored) drain_.retention().note_restored(key, read_record_.step);
     if (kind == kLoad) {
       folder_.read_piece(key, piece, [&](std::uint64_t at, Bytes slice) {
         const auto offset = static_cast<off_t>(number_at(request, 5) + at);
@@ -261,9 +262,9 @@ class Writer {
     if (!tenancy_.is_entitled()) throw Refusal(folder_.path().string() + " may be another job's");
     std::uint64_t damaged = 0;
     const bool was_whole = folder_.was_whole();
-    if (limit != kAfterAll) drain_.note_damaged(limit);
+    if (limit != kAfterAll) drain_.retention().note_damaged(limit);
     const auto newest = folder_.newest(limit, [&](const Key& passed, const DiskError& error) {
-      drain_.note_damaged(passed);
+      drain_.retention().note_damaged(passed);
       ++damaged;
       log_line("passing over a checkpoint: {}", error.what());
     });

@@ -9,7 +9,7 @@
 namespace landfall::disk_sim {
 namespace {
 
-class OneWriter : public testing::Test, disk::Drain::Host {
+class OneWriter : public testing::Test, disk::DrainHost {
  protected:
   OneWriter() {
     const auto read = [this](std::uint64_t, std::span<std::byte> into) {
@@ -24,7 +24,7 @@ class OneWriter : public testing::Test, disk::Drain::Host {
 
   disk::Orders orders() override { return read_; }
   void await_sent_orders() override { read_ = sent_; }
-  void show(const disk::Drain::Status& /*status*/) override {}
+  void show(const disk::DrainStatus& /*status*/) override {}
   void say(const std::string& line) override { said_ += line; }
 
   std::uint64_t memory_ = 7;

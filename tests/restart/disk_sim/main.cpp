@@ -70,7 +70,7 @@ struct World {
 };
 
 /// What a writer has, with a model of the ranks of its node.
-struct Node final : Drain::Host {
+struct Node final : disk::DrainHost {
   Node(World& of, std::uint64_t job_number, std::uint64_t attempt, int number, int nodes)
       : world(of),
         job(job_number),
@@ -87,7 +87,7 @@ struct Node final : Drain::Host {
     world.trace(fmt::format("job {} node {}: {}", job, node, line));
     world.judge.require(line.find("in memory") == std::string::npos, "overwritten: " + line);
   }
-  void show(const Drain::Status& now) override {
+  void show(const disk::DrainStatus& now) override {
     const bool is_new = std::exchange(status, now).step_on_disk != now.step_on_disk;
     if (node != 0 || !is_new || !now.step_on_disk) return;
     say(fmt::format("reports step {}", *now.step_on_disk));
@@ -118,7 +118,7 @@ struct Node final : Drain::Host {
   disk::Tenancy tenancy;
   Drain drain;
   disk::Orders wanted;
-  Drain::Status status;
+  disk::DrainStatus status;
   bool has_news = false;
   bool is_finished = false;
   Scheduler::Process* writer = nullptr;
@@ -175,7 +175,7 @@ class Job {
     const std::uint64_t step = newest ? newest->second.step : 0;
     first.say(fmt::format("restores step {} on {} nodes", step, nodes_.size()));
     world_.judge.require(step >= promised, "P9: a restore went back too far");
-    if (newest) first.drain.note_restored(newest->first, step);
+    if (newest) first.drain.retention().note_restored(newest->first, step);
     if (first.tenancy.is_held()) world_.successor = {number_, step};
     return true;
   } catch (const std::runtime_error& error) {

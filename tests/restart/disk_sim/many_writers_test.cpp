@@ -23,7 +23,7 @@ constexpr int kMostReadsOfANode = 32;
 
 class ManyWriters : public testing::Test {
  protected:
-  struct Node final : disk::Drain::Host {
+  struct Node final : disk::DrainHost {
     Node(ManyWriters& test, int node)
         : mount(test.root_, {[&test](Mount::Call call) { test.serve(call); },
                              [&test](Duration time) { test.scheduler_.sleep(time); }}),
@@ -39,7 +39,7 @@ class ManyWriters : public testing::Test {
     }
 
     disk::Orders orders() override { return wanted; }
-    void show(const disk::Drain::Status& /*status*/) override {}
+    void show(const disk::DrainStatus& /*status*/) override {}
     void say(const std::string& line) override { ADD_FAILURE() << line; }
 
     Mount mount;
