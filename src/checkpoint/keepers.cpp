@@ -1,6 +1,5 @@
 #include "checkpoint/keepers.hpp"
 
-#include <algorithm>
 #include <map>
 #include <numeric>
 #include <set>

@@ -97,6 +97,11 @@ std::optional<Claim> Folder::claim(std::uint64_t number) const {
   return std::nullopt;
 }
 
+std::uint64_t Folder::newest_claim() const {
+  const std::vector<std::uint64_t> numbers = claims();
+  return numbers.empty() ? 0 : numbers.front();
+}
+
 std::uint64_t Folder::last_claim() const {
   for (const std::uint64_t number : claims()) {
     if (const auto each = claim(number); !each || !awaits_rename(*each)) return number;
@@ -146,9 +151,11 @@ bool Folder::was_whole() const {
   return std::ranges::count(storage_->list(path_), kWasWholeFile) > 0;
 }
 
-bool Folder::has_sealed() const {
-  return was_whole() ||
-         std::ranges::any_of(checkpoints(), [&](const Key& key) { return is_sealed(key); });
+Key Folder::newest_sealed() const {
+  for (const Key& key : checkpoints()) {
+    if (is_sealed(key)) return key;
+  }
+  return {};
 }
 
 Record Folder::record_of(const Key& key) const {

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <functional>
+#include <optional>
 
 #include "checkpoint/disk/format.hpp"
 
@@ -71,6 +72,8 @@ class Folder {
   bool awaits_rename(const Claim& claim) const {
     return claim.is_adoption() && claim.owner.name != job_name_;
   }
+  /// 0 if there is none.
+  std::uint64_t newest_claim() const;
   /// The newest claim that counts, or 0.
   std::uint64_t last_claim() const;
   bool claim_has(std::uint64_t number, const char* file) const;
@@ -82,8 +85,10 @@ class Folder {
   bool is_finished() const;
   /// Whether it has or had a record, which it gets only once all its parts are synced.
   bool is_sealed(const Key& key) const;
+  /// Key{} if there is none.
+  Key newest_sealed() const;
   /// Also if all of them have since been lost.
-  bool has_sealed() const;
+  bool has_sealed() const { return was_whole() || newest_sealed() != Key{}; }
   bool was_whole() const;
 
   /// It has one piece for each rank.

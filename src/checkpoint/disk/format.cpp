@@ -28,16 +28,14 @@ struct Encoder {
     append(bytes, block);
   }
   void put(const std::string& text) { put(std::as_bytes(std::span(text))); }
-  void put(const std::set<std::uint64_t>& numbers) {
-    put(numbers.size() * sizeof(std::uint64_t));
-    for (const std::uint64_t number : numbers) put(number);
+  void put(const Lineage::value_type& claim) {
+    put(claim.first);
+    put(claim.second);
   }
-  void put(const Lineage& lineage) {
-    put(lineage.size() * 2 * sizeof(std::uint64_t));
-    for (const auto& [number, id] : lineage) {
-      put(number);
-      put(id);
-    }
+  template <class Numbers>
+  void put(const std::set<Numbers>& all) {
+    put(all.size() * sizeof(Numbers));
+    for (const Numbers& each : all) put(each);
   }
 };
 
@@ -59,34 +57,27 @@ struct Decoder {
   void get(std::uint64_t& number) {
     std::memcpy(&number, next(sizeof number).data(), sizeof number);
   }
-  void get(Decoder& block) {
+  Decoder next_block() {
     std::uint64_t count = 0;
     get(count);
-    block.rest = next(count);
+    return {file, next(count)};
   }
   void get(std::string& text) {
-    Decoder block{file};
-    get(block);
-    text.assign(reinterpret_cast<const char*>(block.rest.data()), block.rest.size());
+    const Bytes bytes = next_block().rest;
+    text.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   }
-  void get(std::set<std::uint64_t>& numbers) {
-    Decoder block{file};
-    get(block);
-    for (std::uint64_t number = 0; !block.rest.empty(); numbers.insert(number)) block.get(number);
+  void get(Lineage::value_type& claim) { get_all(claim.first, claim.second); }
+  template <class Numbers>
+  void get(std::set<Numbers>& all) {
+    Numbers each{};
+    for (Decoder block = next_block(); !block.rest.empty(); all.insert(each)) block.get(each);
   }
-  void get(Lineage& lineage) {
-    Decoder block{file};
-    if (!rest.empty()) get(block);
-    for (std::uint64_t number = 0, id = 0; !block.rest.empty(); lineage.emplace(number, id))
-      block.get_all(number, id);
+  void get(Identity& of) {
+    next_block().get_all(of.name, of.ranks, of.program, of.commands, of.command);
   }
-  void get(Identity& of) { get_block(of.name, of.ranks, of.program, of.commands, of.command); }
   void get_all(auto&... fields) { (get(fields), ...); }
-  void get_block(auto&... fields) {
-    Decoder block{file};
-    get(block);
-    block.get_all(fields...);
-  }
+  /// An earlier release may have ended the block before any of these.
+  void get_later(auto&... fields) { ((rest.empty() ? void() : get(fields)), ...); }
 };
 
 std::vector<std::byte> encode(const Identity& of) {
@@ -157,27 +148,25 @@ Claim read_claim(Storage& storage, const Path& file, std::uint64_t start) {
   Decoder fields{file, body};
   fields.get_all(claim.owner, claim.id, claim.run, claim.attempt, claim.host, claim.boot,
                  claim.superseded);
-  if (!fields.rest.empty()) fields.get(claim.adopted);
   std::uint64_t unused = 0;
   std::uint64_t takes_write_lock = 0;
-  if (!fields.rest.empty()) fields.get_all(unused, takes_write_lock, unused, unused);
+  fields.get_later(claim.adopted, unused, takes_write_lock, unused, unused, claim.lineage,
+                   claim.launch);
   claim.takes_write_lock = takes_write_lock != 0;
-  fields.get(claim.lineage);
-  if (!fields.rest.empty()) fields.get(claim.launch);
   return claim;
 }
 
 Record read_record(Storage& storage, const Path& file) {
   const std::vector<std::byte> body = read_body(storage, file, kRecordMagic);
   Record record;
-  Decoder pieces{file};
   Decoder fields{file, body};
-  fields.get_all(record.owner, record.id, record.sequence, record.step, pieces);
-  if (std::uint64_t unused = 0; !fields.rest.empty()) fields.get_all(unused, unused);
-  fields.get(record.lineage);
+  fields.get_all(record.owner, record.id, record.sequence, record.step);
+  Decoder pieces = fields.next_block();
+  std::uint64_t unused = 0;
+  fields.get_later(unused, unused, record.lineage);
   while (!pieces.rest.empty()) {
     Piece& piece = record.pieces.emplace_back();
-    pieces.get_block(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum);
+    pieces.next_block().get_all(piece.rank, piece.file, piece.offset, piece.bytes, piece.checksum);
     if (piece.file.find('/') != std::string::npos) throw damage(file, "it names another folder");
   }
   return record;

@@ -104,8 +104,6 @@ class PosixStorage::File final : public Output, public Input {
  public:
   File(PosixStorage& storage, const Path& path, int flags)
       : storage_(storage), path_(path), fd_(storage.open_as(path, flags)) {}
-  File(const File&) = delete;
-  File& operator=(const File&) = delete;
   ~File() override {
     ++storage_.activity_;  // On NFS, closing waits for the server too.
     write_ = {};

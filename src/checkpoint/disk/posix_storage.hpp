@@ -11,8 +11,6 @@ namespace landfall::disk {
 class PosixStorage final : public Storage {
  public:
   PosixStorage();
-  PosixStorage(const PosixStorage&) = delete;
-  PosixStorage& operator=(const PosixStorage&) = delete;
   ~PosixStorage() override;
 
   std::unique_ptr<Output> create(const Path& file) override;

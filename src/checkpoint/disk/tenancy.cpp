@@ -46,16 +46,11 @@ bool holds_record(Storage& storage, const Path& folder) try {
 
 }  // namespace
 
-std::uint64_t Tenancy::newest_number() const {
-  const std::vector<std::uint64_t> numbers = folder_.claims();
-  return numbers.empty() ? 0 : numbers.front();
-}
-
 void Tenancy::take(Right right, const Patience& patience) {
   // A copy may have checkpoints without their claims, and new ones must come after those.
   const std::vector<Key> keys = folder_.checkpoints();
-  const std::uint64_t number = newest_number();
-  if (const auto last = read(number); last && last->id == claim_.id) {
+  const std::uint64_t number = folder_.newest_claim();
+  if (const auto last = folder_.claim(number); last && last->id == claim_.id) {
     // An earlier try got this far, or a writer that has since been killed.
     if (folder_.taken_mark(number)) throw Superseded(folder_);
     claim_ = *last;
@@ -70,7 +65,7 @@ void Tenancy::take(Right right, const Patience& patience) {
       next_ = std::max(number, keys.empty() ? 0 : keys.front().claim) + 1;
       claim_.lineage = trace_lineage(folder_);
       claim_.lineage.emplace(next_, claim_.id);
-      newest_sealed_ = find_newest_sealed();
+      newest_sealed_ = folder_.newest_sealed();
       view_ = view_of(number);
       follows_ = number;
     } else if (follows_ == number) {
@@ -87,7 +82,7 @@ bool Tenancy::displace() {
   if (has_displaced_ || !follows_) return has_displaced_;
   // Until the rename, a paused job may wake and report checkpoints, which must not be replaced.
   const auto give_way_to_news = [&] {
-    if (find_newest_sealed() != newest_sealed_) throw Superseded(folder_);
+    if (folder_.newest_sealed() != newest_sealed_) throw Superseded(folder_);
   };
   give_way_to_news();
   const Path last = folder_.path_of_claim(*follows_);
@@ -110,16 +105,9 @@ bool Tenancy::displace() {
   return has_displaced_ = true;
 }
 
-Key Tenancy::find_newest_sealed() const {
-  for (const Key& key : folder_.checkpoints()) {
-    if (folder_.is_sealed(key)) return key;
-  }
-  return {};
-}
-
 std::uint64_t Tenancy::view_of(std::uint64_t newest) const {
-  const Key key = find_newest_sealed();
-  return hash_of(read(newest).value_or(Claim{}).id, key.id, key.sequence);
+  const Key key = folder_.newest_sealed();
+  return hash_of(folder_.claim(newest).value_or(Claim{}).id, key.id, key.sequence);
 }
 
 std::string Tenancy::own_mark() const {
@@ -131,7 +119,7 @@ std::string Tenancy::pending_mark() const { return own_mark() + "-pending"; }
 std::set<std::uint64_t> Tenancy::past_runs() const {
   std::set<std::uint64_t> runs;
   for (const std::uint64_t number : folder_.claims()) {
-    const std::optional<Claim> claim = read(number);
+    const std::optional<Claim> claim = folder_.claim(number);
     if (!claim) continue;
     runs.insert(claim->run_or_id());
     runs.insert(claim->superseded.begin(), claim->superseded.end());
@@ -143,7 +131,7 @@ bool Tenancy::is_superseded(std::uint64_t newest, Right right) const {
   if (newest == 0) return false;
   std::optional<std::string> mark = folder_.taken_mark(newest);
   if (mark == pending_mark()) mark.reset();
-  const std::optional<Claim> last = read(newest);
+  const std::optional<Claim> last = folder_.claim(newest);
   if (mark ? *mark == own_mark() : last && last->run_or_id() == claim_.run_or_id()) return false;
   if (past_runs().contains(claim_.run_or_id())) return true;
   // A run that has left no trace is the later one only if the folder is still as it found it.
@@ -156,7 +144,7 @@ void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patienc
       !folder_.taken_mark(newest).value_or("").starts_with(own_mark()))
     right = Right::none;
   if (is_superseded(newest, right)) throw Superseded(folder_);
-  const Claim last = read(newest).value_or(
+  const Claim last = folder_.claim(newest).value_or(
       Claim{.owner = {}, .host = "some machine", .boot = {}, .takes_write_lock = false});
   const bool is_same_run = claim_.run != 0 && last.run == claim_.run;
   // The launchers begin an attempt only once the last can confirm nothing more.
@@ -278,7 +266,7 @@ bool Tenancy::publish(std::uint64_t number) {
     storage.rename(draft, folder_.path_of_claim(number));
   } catch (const DiskError&) {
     // NFS may also report an error for a rename that it has done.
-    if (newest_number() < number) throw;
+    if (folder_.newest_claim() < number) throw;
     try {
       storage.remove(draft);
     } catch (const DiskError& error) {
@@ -286,13 +274,13 @@ bool Tenancy::publish(std::uint64_t number) {
       if (error.number != ENOTEMPTY) throw;
     }
   }
-  const Path newest = folder_.path_of_claim(newest_number()) / kOwnerFile;
+  const Path newest = folder_.path_of_claim(folder_.newest_claim()) / kOwnerFile;
   return read_claim(storage, newest).id == claim_.id;
 }
 
 bool Tenancy::find() {
-  const std::uint64_t number = newest_number();
-  const std::optional<Claim> newest = read(number);
+  const std::uint64_t number = folder_.newest_claim();
+  const std::optional<Claim> newest = folder_.claim(number);
   if (!newest || newest->id != claim_.id) return false;
   claim_ = *newest;
   number_ = number;
@@ -300,14 +288,14 @@ bool Tenancy::find() {
 }
 
 void Tenancy::check() const {
-  const std::uint64_t newest = newest_number();
+  const std::uint64_t newest = folder_.newest_claim();
   if (!is_held()) {
     if (newest == follows_ ? folder_.taken_mark(newest).value_or(own_mark()) == own_mark()
-                           : read(newest).value_or(Claim{}).id == claim_.id)
+                           : folder_.claim(newest).value_or(Claim{}).id == claim_.id)
       return;
     throw Superseded(folder_);
   }
-  if (newest > number_ || read(newest).value_or(claim_).id != claim_.id ||
+  if (newest > number_ || folder_.claim(newest).value_or(claim_).id != claim_.id ||
       folder_.taken_mark(number_))
     throw Superseded(folder_);
   if (newest < number_) throw DiskError(EIDRM, lease().parent_path().string() + " is gone");

@@ -43,7 +43,9 @@ class Tenancy {
   /// For node 0. Throws Refusal, or DiskError, after which it may be called again.
   void take(Right right, const Patience& patience);
   /// Throws Refusal if a job is using the folder. It changes nothing.
-  void require_idle(const Patience& patience) { examine(newest_number(), Right::adopt, patience); }
+  void require_idle(const Patience& patience) {
+    examine(folder_.newest_claim(), Right::adopt, patience);
+  }
   /// After a take() that was entitled but has failed. Shuts out the last job by a rename, which
   /// needs no room. If it returns true, this job may remove checkpoints without a claim.
   bool displace();
@@ -71,15 +73,12 @@ class Tenancy {
   Path lease() const { return folder_.path_of_claim(number_) / kLeaseFile; }
 
  private:
-  std::uint64_t newest_number() const;
-  std::optional<Claim> read(std::uint64_t number) const { return folder_.claim(number); }
   /// The run_or_id() of all that have claimed the folder.
   std::set<std::uint64_t> past_runs() const;
   /// What displace() renames to.
   std::string own_mark() const;
   /// The same, until it has seen that the last job has added nothing.
   std::string pending_mark() const;
-  Key find_newest_sealed() const;
   std::uint64_t view_of(std::uint64_t newest) const;
   bool is_superseded(std::uint64_t newest, Right right) const;
   void examine(std::uint64_t newest, Right right, const Patience& patience);

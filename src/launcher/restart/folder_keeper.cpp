@@ -19,8 +19,7 @@ std::uint64_t find_own_claim(const disk::Folder& folder, const FolderKeeper::Use
 
 /// False once that claim needs no more.
 bool renew(const disk::Folder& folder, std::uint64_t number) {
-  const std::vector<std::uint64_t> claims = folder.claims();
-  if (claims.empty() || claims.front() != number) return false;
+  if (folder.newest_claim() != number) return false;
   for (const char* name : {disk::kLeaseFile, disk::kReleasedFile}) {
     if (!folder.claim_has(number, name)) continue;
     const disk::Path file = folder.path_of_claim(number) / name;

@@ -1,7 +1,6 @@
 #include "launcher/restart/ledger.hpp"
 
 #include <algorithm>
-#include <set>
 
 namespace landfall {
 namespace {
