@@ -62,6 +62,41 @@ The same holds for [a rank that is freed by SIGCONT](bugs/sigcont-frees-replaced
 **An uncut file gets a new inode too,** with all of its bytes, and its descriptors keep their positions. At first it kept its inode, so that several ranks could register it: a new one would part the others' descriptors from it in silence.
 That left a woken rank free to write an old count of records into a NetCDF header. So only one rank may register a file. Several that share one waive it and use a hook, which gives them all that they had.
 
+## A path is not a file
+
+An independent tester (a model) then found eleven ways to lose or repeat records, or to strand a run. Most had one of three causes.
+
+**The note had one slot, and took a path for a file.** It now lists each file that has stood at the path, by inode and time of birth, with its lineage and first length. A checkpoint keeps a place in that list.
+
+| To find a renamed file | Outcome |
+|---|---|
+| Pin it by a hard link in `.landfall` | It would survive removal too. But `gzip` refuses a file with other links, and nobody knows when the last checkpoint that needs it is gone. |
+| By its contents | Ranks often write equal files, and one would take another's. A hash of the last 512 bytes only confirms a file that is at its path, as in a copied folder. |
+| **By inode and birth, in the folders nearby** | It costs nothing until a file has moved. Without a birth an inode may have been reused, so the hash must confirm it, and nothing is removed. |
+
+A file that is removed before the next checkpoint is beyond any of these. To refuse that checkpoint would strand the run at the one that needs the file, so it only gets a message.
+Nor are the renames of a run without a checkpoint undone. On disk they are the same as `mv out out.first` by a user who begins again.
+
+**A file was cut as it was registered,** and the program may write or rename it before that. So the restore itself now deals with the files that its checkpoint had in use, if their notes name the same folder of checkpoints. A copy of those may be a branch with other files, and a run that has left may have had a file for its shift alone.
+That leaves a file which is written before any attempt has registered it. A kill in between leaves bytes that look like older data, so such a program is refused, also in an undisturbed run. The evidence is a flush that adds bytes, or a time of change after joining, by the file system's own clock.
+We had allowed a header there, and cut it off in each restart. But no code can tell it from records, and the same kill repeated it.
+
+**The note was read only at a path's first registering.** Now each registering and each change of the note checks the owner.
+
+| Find | Now |
+|---|---|
+| A rotated file was cut to its predecessor's length | The renames are undone. |
+| A renamed `.part` file stranded the run | The same. Our first version missed a file that came and went between two checkpoints, and a path that was empty at both the checkpoint and the kill. |
+| Late registering dropped the new attempt's records | The restore cuts first, and a first registering after a write is refused. |
+| Another run in between hid where one without a checkpoint had begun | The list keeps both. |
+| A woken rank registered its file again, and appended | It is ended. |
+| A superseded run cut its successor's new file | The note has the writer's time of joining. Of two runs with one folder and name, the earlier gives way. |
+| A second job took a running job's file | Each job locks a byte in `.landfall`, so the newcomer is refused. A process number would not reach other machines. |
+| A run that was copied without its notes repeated records | The checkpoint's files show the loss, and the new notes remember it. Unknown bytes are then set aside. |
+| A second resume from a checkpoint without lengths repeated records | Its lineage follows from its folder and step, and is no longer drawn anew. |
+| `freopen` of a registered `stdout` was not cut | Only the inherited one is exempt. |
+| A name of 250 bytes left no room for `.cut-1` | It is shortened. |
+
 ## Streams that die
 
 A list of pointers would dangle. A C++ stream tells of its end through `register_callback`, and a `FILE*` is looked up in glibc's list before each use. A hook runs only while its path is open.

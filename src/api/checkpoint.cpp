@@ -145,8 +145,7 @@ std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::b
   const std::optional<std::uint64_t> step = world.run_whole(
       [&] { return prepare(*this, world, Operation::restore, given).restore(given); });
   keep_output(*this, *session_, "", [&] {
-    session_->outputs->rewind(step ? std::optional(session_->checkpoints->restored_output())
-                                   : std::nullopt);
+    session_->outputs->rewind(step, step ? session_->checkpoints->restored_output() : Fields());
   });
   if (step) session_->show_checkpoint(*step);
   return step;

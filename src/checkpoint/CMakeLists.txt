@@ -13,4 +13,4 @@ add_library(landfall_checkpoint OBJECT array_forms.cpp checkpoints.cpp disk_copi
                                        last_flush.cpp registration.cpp writer_line.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
                                           PRIVATE PkgConfig::SODIUM)
-target_sources(landfall_checkpoint PRIVATE open_files.cpp output_cut.cpp output_writer.cpp outputs.cpp)
+target_sources(landfall_checkpoint PRIVATE open_files.cpp output_cut.cpp output_note.cpp output_writer.cpp outputs.cpp)

@@ -49,13 +49,14 @@ std::vector<OpenFile> list_open_files(const std::vector<int>& descriptors) {
   return files;
 }
 
-bool is_output_file(const struct stat& file) {
+bool is_output_file(const struct stat& file, bool is_registered) {
   const auto is_behind = [&](int descriptor) {
     struct stat standard {};
     return ::fstat(descriptor, &standard) == 0 && id_of(standard) == id_of(file);
   };
-  return S_ISREG(file.st_mode) && file.st_nlink > 0 && !is_behind(STDOUT_FILENO) &&
-         !is_behind(STDERR_FILENO);
+  return S_ISREG(file.st_mode) && file.st_nlink > 0 &&
+         ((is_registered && std::ranges::count(inherited, id_of(file), &OpenFile::id) == 0) ||
+          (!is_behind(STDOUT_FILENO) && !is_behind(STDERR_FILENO)));
 }
 
 bool is_foreign(const OpenFile& file) {

@@ -23,8 +23,9 @@ struct OpenFile {
 std::vector<OpenFile> list_open_files();
 /// Only those among `descriptors`.
 std::vector<OpenFile> list_open_files(const std::vector<int>& descriptors);
-/// Whether it is a regular file with a name, other than standard output and error.
-bool is_output_file(const struct stat& file);
+/// Whether it is a regular file with a name, other than standard output and error. Those count
+/// only if the program has sent them to a file itself, and registers it.
+bool is_output_file(const struct stat& file, bool is_registered = false);
 /// Whether it belongs to whoever started the program, to the system or to Landfall.
 bool is_foreign(const OpenFile& file);
 std::string path_of(int descriptor);

@@ -5,9 +5,11 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
-#include "base/fd.hpp"
+#include "base/hash.hpp"
+#include "base/log.hpp"
 #include "checkpoint/flush_output.hpp"
 
 namespace landfall {
@@ -46,6 +48,12 @@ void sync_closed(const Path& path) {
                             "was closed: {}",
                             path.native(), std::generic_category().message(ENOSPC)));
   }
+}
+
+/// Closing another descriptor of the file would end the program's locks.
+bool is_locked(int descriptor) {
+  flock all{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = 0, .l_len = 0, .l_pid = 0};
+  return ::fcntl(descriptor, F_OFD_GETLK, &all) == 0 && all.l_type != F_UNLCK;
 }
 
 std::string advise(detail::Language language, const std::string& path) {
@@ -92,10 +100,18 @@ void Outputs::add(const Path& path, std::optional<OutputWriter> writer) {
     });
     writers_.push_back(*writer);
   }
-  if (found.st_mode != 0 && !is_output_file(found)) return;
+  if (found.st_mode != 0 && !is_output_file(found, true)) return;
   File& file = files_[path];
   file.can_cut = !writer || writer->can_cut;
-  if (has_begun_ && !file.is_settled) settle(path, file, true);
+  if (!has_begun_) return;
+  if (!file.is_settled) return settle(path, file, Moment::registration);
+  if (can_return_) require_owner(path, owner_);
+  if (std::exchange(file.is_recalled, false) && identity_of(path) == file.note.stays.back().file) {
+    flush_if([&](const OutputWriter& each) { return each.can_cut && each.file == id_of(found); });
+    if (length_of(path) < file.mark.length) refuse_damaged(path, file.mark.length);
+    if (file.can_cut) reposition(path, id_of(found), length_of(path), true);
+  }
+  follow(path, file);
 }
 
 void Outputs::waive(const Path& path) {
@@ -106,32 +122,76 @@ void Outputs::waive(const Path& path) {
 void Outputs::clear() {
   const std::scoped_lock lock(mutex_);
   writers_.clear();
+  presences_.clear();
 }
 
-std::optional<std::uint64_t> Outputs::take_saved(const Path& path) {
+std::optional<OutputMark> Outputs::take_saved(const Path& path) {
   auto found = std::ranges::find(saved_, path.native(), &Saved::absolute);
   if (found == saved_.end())
     found = std::ranges::find(saved_, path.lexically_relative(folder_).native(), &Saved::relative);
   if (found == saved_.end()) return std::nullopt;
-  const std::uint64_t length = found->length;
+  const OutputMark mark = found->mark;
   saved_.erase(found);
-  return length;
+  return mark;
 }
 
-void Outputs::settle(const Path& path, File& file, bool may_cut) {
+void Outputs::settle(const Path& path, File& file, Moment moment) {
   // A job that a later run has replaced learns so from its old files, and must not cut a new one.
   const auto in_use =
       std::ranges::find_if(files_, [](const auto& each) { return each.second.is_active; });
   if (can_return_ && in_use != files_.end()) require_owner(in_use->first, owner_);
-  const std::optional<std::uint64_t> saved = take_saved(path);
+  Takeover takeover{owner_, joined_, folder_, take_saved(path),
+                    file.can_cut ? Surplus::cut : Surplus::kept};
+  const FileIdentity here = identity_of(path);
+  const bool is_renamed =
+      here.inode != 0 && std::ranges::any_of(files_, [&](const auto& each) {
+        return each.second.is_settled && each.second.note.stays.back().file == here;
+      });
+  if (is_renamed || moment == Moment::checkpoint) {
+    takeover.surplus = Surplus::unknown;
+    takeover.saved.reset();
+  }
+  takeover.must_be_unwritten = moment == Moment::registration && takeover.surplus == Surplus::cut;
+  const struct stat before = look_at(path);
+  // A header that every attempt writes before its restore must be cut off, and not stay buffered.
+  flush_if([&](const OutputWriter& each) { return each.can_cut && each.file == id_of(before); });
+  if (!can_return_) {
+    file.note.stays = {{owner_.lineage, owner_.home, here, length_of(path)}};
+  } else if (takeover.must_be_unwritten && look_at(path).st_size > before.st_size) {
+    refuse_written(path);
+  } else {
+    const auto kept = take_over_output(path, takeover, file.note);
+    if (presences_.size() >= 32) presences_.clear();  // Each takes a descriptor.
+    presences_[path.parent_path()] = show_presence(path, owner_);
+    if (kept) {
+      reposition(path, id_of(before), file.can_cut ? kept : std::nullopt,
+                 takeover.saved.has_value());
+    }
+  }
   file.is_settled = true;
-  const FileId before = id_of(look_at(path));
-  // A header that every attempt writes must be cut off too, and not stay in the buffer.
-  flush_if([&](const OutputWriter& writer) { return writer.can_cut && writer.file == before; });
-  const Surplus surplus = !may_cut ? Surplus::unknown : file.can_cut ? Surplus::cut : Surplus::kept;
-  const auto kept = can_return_ ? take_over_output(path, owner_, saved, surplus) : std::nullopt;
-  file.start = kept ? *kept : length_of(path);
-  if (kept) reposition(path, before, file.can_cut ? kept : std::nullopt, saved.has_value());
+  file.first = {length_of(path), file.note.stays.size() - 1};
+  file.mark = takeover.saved.value_or(OutputMark{0, file.first.stay});
+}
+
+void Outputs::follow(const Path& path, File& file) {
+  const Stay last = file.note.stays.back();
+  const Stay next{owner_.lineage, owner_.home, identity_of(path), length_of(path)};
+  const bool is_needed = file.mark.stay + 1 == file.note.stays.size() && file.mark.length > 0;
+  const bool has_shrunk = is_needed && file.can_cut && next.start < file.mark.length;
+  if (next.file == last.file && !has_shrunk) return;
+  file.note.stays.push_back(next);
+  if (!can_return_) return;
+  require_owner(path, owner_);
+  write_note(path, file.note);
+  // To refuse would keep the run at that very checkpoint.
+  if (is_needed && file.was_open && !has_warned_ &&
+      (next.file == last.file || find_file(last.file, path, folder_).empty())) {
+    has_warned_ = true;
+    log_line(
+        "what {} held at the last checkpoint is gone, so no restart could go on from there. Rename "
+        "a finished file, and remove or compress it only when a later checkpoint is on disk",
+        path.native());
+  }
 }
 
 void Outputs::reposition(const Path& path, FileId before, std::optional<std::uint64_t> end,
@@ -189,7 +249,14 @@ void Outputs::flush() {
 void Outputs::finish() {
   const std::scoped_lock lock(mutex_);
   flush_if(&OutputWriter::can_cut);
+  for (auto& [path, file] : files_) {
+    if (!file.is_active || owner_.home == 0) continue;
+    require_owner(path, owner_);
+    file.note.last.has_left = 1;
+    write_note(path, file.note);
+  }
   if (can_return_ && !files_.empty()) measure();
+  presences_.clear();
 }
 
 Fields Outputs::measure() {
@@ -199,10 +266,13 @@ Fields Outputs::measure() {
   const std::vector<OpenFile> open = list_files_of(writers_);
   Fields fields{std::to_string(owner_.lineage)};
   const auto save = [&](const Saved& each) {
-    fields.insert(fields.end(), {each.absolute, each.relative, std::to_string(each.length)});
+    fields.insert(fields.end(), {each.absolute, each.relative});
+    for (const std::uint64_t number : {each.mark.length, each.mark.stay, each.mark.tail})
+      fields.push_back(std::to_string(number));
+    fields.insert(fields.end(), {each.is_active ? "1" : "0", each.can_cut ? "1" : "0"});
   };
   for (auto& [path, file] : files_) {
-    if (!file.is_settled) settle(path, file, false);
+    if (!file.is_settled) settle(path, file, Moment::checkpoint);
     const struct stat now = look_at(path);
     const auto own = std::ranges::find(open, id_of(now), &OpenFile::id);
     const bool is_open = own != open.end();
@@ -213,9 +283,16 @@ Fields Outputs::measure() {
       if (!is_open) sync_closed(path);
       if (id_of(now) != id_of(file.synced)) sync_path(path.parent_path());
     }
+    if (file.is_active || now.st_mode == 0 || file.mark.stay + 1 != file.note.stays.size()) {
+      follow(path, file);
+      const auto length = static_cast<std::uint64_t>(now.st_size);
+      const bool has_tail = file.can_cut && !(is_open && is_locked(own->descriptor));
+      file.mark = {length, file.note.stays.size() - 1, has_tail ? tail_of(path, length) : 0};
+    }
     file.synced = now;
+    file.was_open = is_open;
     if (file.can_cut || is_open)
-      save({path, path.lexically_relative(folder_), static_cast<std::uint64_t>(now.st_size)});
+      save({path, path.lexically_relative(folder_), file.mark, file.is_active, file.can_cut});
   }
   std::ranges::for_each(saved_, save);
   return fields;
@@ -257,31 +334,89 @@ std::vector<std::string> Outputs::folders() {
   return {all.begin(), all.end()};
 }
 
-void Outputs::rewind(const std::optional<Fields>& checkpoint) {
+void Outputs::rewind(std::optional<std::uint64_t> step, const Fields& fields) {
   const std::scoped_lock lock(mutex_);
+  // So that a file's time shows any write from now on, however quick the start was.
+  if (!step && can_return_) std::this_thread::sleep_until(joined_ + 3 * kFileTick);
   has_begun_ = true;
   saved_.clear();
-  const Fields fields = checkpoint.value_or(Fields());
-  // A release that saved no lengths may have written beyond any note.
-  if (checkpoint && fields.empty()) owner_.home = 0;
-  if (!fields.empty()) owner_.lineage = std::stoull(fields[0]);
-  for (std::size_t at = 1; at + 2 < fields.size(); at += 3)
-    saved_.push_back({fields[at], fields[at + 1], std::stoull(fields[at + 2])});
+  if (!fields.empty()) {
+    owner_.lineage = std::stoull(fields[0]);
+  } else if (step && owner_.home != 0) {
+    owner_.is_upgraded = 1;
+    owner_.lineage = hash_of(owner_.home, *step);
+  }
+  for (std::size_t at = 1; at + 6 < fields.size(); at += 7) {
+    const auto number = [&](std::size_t next) { return std::stoull(fields[at + next]); };
+    saved_.push_back({fields[at], fields[at + 1], OutputMark{number(2), number(3), number(4)},
+                      number(5) != 0, number(6) != 0});
+  }
+  const std::vector<Path> unopened = can_return_ ? recall() : std::vector<Path>();
   for (auto& [path, file] : files_) {
     if (!file.is_settled) {
-      settle(path, file, true);
-    } else if (const auto saved = take_saved(path); checkpoint && file.can_cut) {
-      // The restore goes back within the attempt. A file that is closed may have been put away.
-      const FileId id = id_of(look_at(path));
-      flush_if([&](const OutputWriter& writer) { return writer.file == id; });
-      const std::uint64_t length = saved.value_or(file.start);
-      if (saved && std::ranges::count(writers_, id, &OutputWriter::file) > 0)
-        require_length(path, length);
-      if (length_of(path) <= length) continue;
-      checked(::truncate(path.c_str(), static_cast<off_t>(length)), "cut back " + path.native());
-      reposition(path, id, length, true);
+      settle(path, file, Moment::restore);
+    } else if (const auto saved = take_saved(path); step && file.can_cut) {
+      go_back(path, file, saved);
     }
   }
+  for (const Path& path : unopened) {
+    File& file = files_[path];
+    file.is_recalled = true;
+    file.synced = look_at(path);
+  }
+  for (Saved& each : saved_) each.is_active = false;
+}
+
+std::vector<Path> Outputs::recall() {
+  std::vector<Path> unopened;
+  const std::vector<OpenFile> open = list_open_files();
+  for (const Saved& saved : saved_) {
+    const Path path = (folder_ / saved.relative).lexically_normal();
+    if (files_.contains(path) && files_[path].is_settled) continue;
+    const OutputNote note = read_note(path);
+    const OutputOwner last = note.last.owner;
+    if (note.stays.empty() ? std::filesystem::exists(path)
+                           : last.lineage == owner_.lineage && last.has_lost_notes)
+      owner_.has_lost_notes = 1;
+    // A copy of the checkpoint may go on in other files, and must leave these alone.
+    if (last.lineage != owner_.lineage || last.home != owner_.home || last.rank != owner_.rank ||
+        last.job == owner_.job || waived_.contains(path))
+      continue;
+    // A run that has stopped in good order may be done with it, and its script may have moved it.
+    const bool is_done = !saved.is_active || (note.last.has_left && last.run != owner_.run);
+    if (is_done && note.stays.size() <= saved.mark.stay + 1) continue;
+    // The stream of one that is open must learn of the cut, which so waits for its registering.
+    if (files_.contains(path) || std::ranges::count(open, id_of(look_at(path)), &OpenFile::id) > 0)
+      continue;
+    require_heir(path, note.last, owner_, 0, 0);
+    put_back(path, folder_, note.stays, saved.mark, owner_);
+    if (!is_intact(path, note.stays, saved.mark)) continue;
+    files_[path].can_cut = saved.can_cut;
+    unopened.push_back(path);
+  }
+  return unopened;
+}
+
+void Outputs::go_back(const Path& path, File& file, const std::optional<OutputMark>& saved) {
+  const FileId before = id_of(look_at(path));
+  flush_if([&](const OutputWriter& writer) { return writer.file == before; });
+  follow(path, file);
+  const OutputMark mark = saved.value_or(file.first);
+  std::vector<Stay>& stays = file.note.stays;
+  const bool has_moved = put_back(path, folder_, stays, mark, owner_);
+  if (!is_intact(path, stays, mark)) {
+    // A file that is closed may have been put away.
+    if (saved && std::ranges::count(writers_, before, &OutputWriter::file) > 0)
+      refuse_damaged(path, mark.length);
+    return;
+  }
+  if (!has_moved && length_of(path) == mark.length) return;
+  checked(::truncate(path.c_str(), static_cast<off_t>(mark.length)), "cut back " + path.native());
+  reposition(path, before, mark.length, true);
+  stays.resize(mark.stay + 1);
+  stays.back().file = identity_of(path);
+  file.mark = mark;
+  if (can_return_) write_note(path, file.note);
 }
 
 }  // namespace landfall

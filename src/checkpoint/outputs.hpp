@@ -34,8 +34,8 @@ class Outputs {
   void require_declared(detail::Language language);
   /// One on each file system where the program may have closed a file.
   std::vector<std::string> folders();
-  /// After a restore, with what measure() gave for its checkpoint. Nothing if it found none.
-  void rewind(const std::optional<Fields>& checkpoint);
+  /// After a restore, with what measure() gave for its checkpoint. No `step` if it found none.
+  void rewind(std::optional<std::uint64_t> step, const Fields& fields);
   /// Drops the hooks, which may own the Job's memory.
   void clear();
 
@@ -43,19 +43,33 @@ class Outputs {
   struct File {
     bool can_cut = true;
     bool is_settled = false;  ///< What earlier attempts wrote has been dealt with.
-    std::uint64_t start = 0;  ///< The length that it had then.
+    OutputNote note;
+    OutputMark first;          ///< As it was settled.
+    OutputMark mark;           ///< In the last checkpoint.
+    bool is_recalled = false;  ///< The restore has cut it back, and it is not registered yet.
     struct stat synced {};
-    bool is_active = false;  ///< It was open at the last checkpoint, or had changed.
+    bool was_open = false;   ///< At the last checkpoint.
+    bool is_active = false;  ///< It was open then, or had changed.
   };
   struct Saved {
     std::string absolute;
     std::string relative;  ///< To the working folder, which may differ on a spare.
-    std::uint64_t length = 0;
+    OutputMark mark;
+    bool is_active = false;
+    bool can_cut = true;
   };
+  enum class Moment { restore, registration, checkpoint };
 
   /// Takes it out of `saved_`.
-  std::optional<std::uint64_t> take_saved(const Path& path);
-  void settle(const Path& path, File& file, bool may_cut);
+  std::optional<OutputMark> take_saved(const Path& path);
+  void settle(const Path& path, File& file, Moment moment);
+  /// Notes it if another file has come to stand at `path`.
+  void follow(const Path& path, File& file);
+  /// Adds and gives the checkpoint's files that were in use, and are not open yet. The program may
+  /// write or rename them before it registers them.
+  std::vector<Path> recall();
+  /// For a restore within the attempt.
+  void go_back(const Path& path, File& file, const std::optional<OutputMark>& saved);
   /// Lets the writers of what was `before` go on at the `end` of `path`. They stay where they are
   /// without one, or if they are not so far and need not be.
   void reposition(const Path& path, FileId before, std::optional<std::uint64_t> end, bool is_exact);
@@ -63,10 +77,13 @@ class Outputs {
 
   std::recursive_mutex mutex_;  ///< A hook may register a file.
   Path folder_ = path_of_folder();
+  std::chrono::steady_clock::time_point joined_ = std::chrono::steady_clock::now();
   OutputOwner owner_;
   bool can_return_ = false;
   bool has_begun_ = false;  ///< With a restore or a checkpoint.
+  bool has_warned_ = false;
   std::map<Path, File> files_;
+  std::map<Path, Fd> presences_;  ///< By folder.
   std::vector<OutputWriter> writers_;
   std::vector<Saved> saved_;  ///< Of the restored checkpoint, and not registered since.
   std::set<Path> waived_;

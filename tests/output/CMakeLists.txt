@@ -5,7 +5,7 @@ add_restart_tests(deputies Variables Receipts Causes)
 
 add_executable(output_rank output_rank.cpp)
 target_link_libraries(output_rank PRIVATE landfall fmt::fmt)
-add_restart_tests(registered Restarts Losses Refusals Folders PowerCuts Replacements)
+add_restart_tests(registered Restarts Renames Losses Refusals Folders PowerCuts Replacements)
 add_restart_tests(new_launchers AllNew)
 set_tests_properties(restart.new_launchers.AllNew PROPERTIES LABELS no-sanitizer)
 

@@ -27,6 +27,8 @@ struct File {
       stream.open(path, std::ios::app);
     } else if (kind == "a" || kind == "w") {
       c_stream = std::fopen(path.c_str(), kind.c_str());
+    } else if (kind == "stdout") {
+      c_stream = std::freopen(path.c_str(), "a", stdout);
     } else if (kind == "FILE_at_start") {
       c_stream = ::fdopen(::open(path.c_str(), O_RDWR | O_CREAT, 0666), "r+");
     } else {
@@ -38,7 +40,7 @@ struct File {
   File& operator=(const File&) = delete;
   ~File() {
     flush();
-    if (c_stream != nullptr) std::fclose(c_stream);
+    if (c_stream != nullptr && c_stream != stdout) std::fclose(c_stream);
     if (descriptor >= 0) ::close(descriptor);
   }
 
@@ -94,12 +96,47 @@ void open_what_is_no_output() {
   ::open("/proc/self/exe", O_RDONLY);
 }
 
+/// Writes steps up to 100, and puts its file away every `days`. A checkpoint comes every 10.
+void write_months(landfall::Job& job, std::uint64_t step, Text style, std::uint64_t days,
+                  std::uint64_t fatal) {
+  std::unique_ptr<File> file;
+  const auto name = [&](std::uint64_t day) {
+    return style == "part" ? fmt::format("m{:03}.part", (day - 1) / days) : "out";
+  };
+  const auto put_away = [&](std::uint64_t day) {
+    file.reset();
+    std::uint64_t month = style == "first_free" ? 0 : (day - 1) / days;
+    const auto archive = [&] {
+      return fmt::format("{}m{:03}", style == "moved" ? "a/" : "", month);
+    };
+    while (style == "first_free" && std::filesystem::exists(archive())) ++month;
+    std::filesystem::rename(name(day), archive());
+    if (style == "both_names") job.register_output(archive());
+  };
+  if (style == "by_path") job.register_output("out");
+  while (step < 100) {
+    if (style == "brief" && step % days == 0 && step > 0) put_away(step);
+    ++step;
+    if (!file) {
+      file = std::make_unique<File>("ofstream", name(step));
+      if (style != "by_path") file->declare(job);
+    }
+    file->put(fmt::format("{}\n", step));
+    file->flush();
+    if (style == "brief" || style == "by_path") file.reset();
+    if (style != "brief" && (step % days == 0 || step == 100)) put_away(step);
+    if (step == fatal) std::raise(SIGKILL);
+    if (step % 10 == 0) job.checkpoint(step);
+  }
+}
+
 }  // namespace
 
 int main(int count, char** words) try {
   std::unique_ptr<File> file;  // It outlives the Job, unless a step closes it.
   landfall::Job job;
   std::uint64_t step = 0;
+  std::uint64_t fatal = 0;
   const char* const restarts = std::getenv("LANDFALL_RESTARTS");  // NOLINT(concurrency-mt-unsafe)
   const auto run_to = [&](Text last) {
     while (step < std::stoull(last)) {
@@ -125,6 +162,14 @@ int main(int count, char** words) try {
       {"restore", [&](Text) { step = job.restore().value_or(0); }},
       {"save", [&](Text) { job.checkpoint(++step); }},
       {"run_to", run_to},
+      {"months",
+       [&](std::string style) {
+         const std::uint64_t days = std::stoull(take_suffix(style, ':'));
+         write_months(job, step, style, days, fatal);
+       }},
+      {"unfinished", [&](Text) { job.mark_unfinished(); }},
+      {"die_at", [&](Text last) { fatal = std::stoull(last); }},
+      {"remove", [&](Text path) { std::filesystem::remove(path); }},
       {"barrier", [&](Text) { job.world().barrier(); }},
       {"wait_for_disk", [&](Text) { std::puts(job.wait_for_disk() ? "on disk" : "not on disk"); }},
       {"kill", [&](Text) { std::raise(SIGKILL); }},

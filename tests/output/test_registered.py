@@ -55,7 +55,7 @@ class Restarts(OutputTest):
 
     def test_before_the_first_checkpoint_keep_older_data_and_one_header(self):
         for start in ("restore {0} register put=header#0 put=header#1",
-                      "restore {0} put=header flush register", "{0} register put=header restore"):
+                      "{0} put=header flush register restore", "{0} register put=header restore"):
             with self.subTest(start):
                 (self.folder / "out").write_text("older\n")
                 self.gives(start.format("open=ofstream:out") +
@@ -104,8 +104,82 @@ class Restarts(OutputTest):
         for times in 1, 2:
             self.gives("restore open=a:out register run_to=50 flush kill#0", series(50) * times)
 
+    def test_keep_what_a_restart_has_written_before_it_registers_the_file(self):
+        for flush in "", "flush":
+            with self.subTest(flush):
+                self.gives(f"restore open=ofstream:out{flush} register#0 run_to=150 {flush} kill#0 "
+                           "register run_to=200", series(200), f"out{flush}")
+
+    def test_cut_back_standard_output_that_the_program_has_sent_to_a_file(self):
+        self.gives("restore open=stdout:out register run_to=150 flush kill#0", series(150))
+
     def test_a_stream_may_keep_and_restore_its_format(self):
         self.gives("restore open=ofstream:out register keep_format run_to=150 kill#0", series(150))
+
+
+class Renames(OutputTest):
+    def months(self):
+        names = sorted([*self.folder.glob("m*"), *self.folder.glob("a/m*")])
+        return "".join(path.read_text() for path in [*names, *self.folder.glob("out")])
+
+    def check(self, style):
+        top = self.folder
+        # Several files between two checkpoints, a longer or a shorter new one, and none yet.
+        for days, kills in (3, (8, 19, 18)), (8, (19, 16, 40)), (25, (27, 50, 57)), (10, (27, 30)):
+            with self.subTest(days=days):
+                self.folder = top / str(days)
+                (self.folder / "a").mkdir(parents=True)
+                deaths = " ".join(f"die_at={step}#{at}" for at, step in enumerate(kills))
+                text = self.succeeds(
+                    self.model(f"restore {deaths} months={style}:{days}", "--max-restarts 3"))
+                self.assertIn(f"restart {len(kills)} of", text)
+                self.assertNotIn("is gone", text)
+                self.assertEqual(self.months(), series(100))
+                if style != "by_path":
+                    self.assertEqual(list(self.folder.glob("*.cut-*")), [])
+
+    def test_a_file_that_is_rotated(self):
+        self.check("rotated")
+
+    def test_to_the_first_free_name(self):
+        self.check("first_free")
+
+    def test_to_another_folder(self):
+        self.check("moved")
+
+    def test_before_the_restart_has_registered_it(self):
+        self.check("brief")
+
+    def test_while_only_its_path_is_registered(self):
+        self.check("by_path")
+
+    def test_and_registered_under_its_new_name(self):
+        self.check("both_names")
+
+    def test_a_part_that_is_renamed_when_whole(self):
+        self.check("part")
+
+    def test_a_file_that_cannot_be_cut_is_back_before_it_is_opened(self):
+        self.gives("restore open=uncut:out register put=1#0 save#0 rename=done#0 kill#0 put=2",
+                   "1\n2\n")
+
+    def test_a_file_that_is_opened_before_the_restore(self):
+        self.gives("open=a:out register restore run_to=150 rename=old open=a:out register put=new "
+                   "flush kill#0", series(150), "old")
+        self.assertEqual(self.read(), "new\n")
+
+    def test_a_restore_within_an_attempt_undoes_it_too(self):
+        self.succeeds(self.model("open=a:out register run_to=150 rename=old open=a:out register "
+                                 "put=new restore run_to=200", ""))
+        self.assertEqual(self.read(), series(200))
+
+    def test_no_other_file_passes_for_one_that_is_gone(self):
+        for name, replace in ("a", "remove=a open=a:a"), ("w", "open=w:w"):
+            with self.subTest(replace):
+                text = self.is_refused(f"restore open=a:{name} register run_to=100 close {replace} "
+                                       f"register put={'x' * 500} flush kill", "put it back",
+                                       restarts=1)
+                self.assertIn(f"/{name} held at the last checkpoint is gone", text)
 
 
 class Losses(OutputTest):
@@ -189,6 +263,21 @@ class Refusals(OutputTest):
             self.is_refused(f"restore open={kind}:{kind} register barrier save",
                             f"/{kind}, and so has rank", options="--nodes 2 --max-restarts 2")
 
+    def test_hold_for_a_file_that_is_registered_after_a_write(self):
+        for name, steps in (("a", "register"), ("b", "flush register"), ("c", "close register=c")):
+            with self.subTest(steps):
+                self.is_refused(f"restore open=ofstream:{name} put=1 {steps}",
+                                f"/{name} after writing to it")
+
+    def test_hold_for_the_newcomer_at_a_running_jobs_file(self):
+        steps = "restore open=a:out register run_to=150 touch=running await=refused run_to=200"
+        running = self.model(steps)
+        wait_for((self.folder / "running").exists, "the first job")
+        self.is_refused("restore open=a:out register put=other", "which is still running")
+        (self.folder / "refused").touch()
+        self.succeeds(running)
+        self.assertEqual(self.read(), series(200))
+
     def test_spare_a_job_that_cannot_return(self):
         self.succeeds(self.model("open=a:out save", ""))
 
@@ -241,6 +330,62 @@ class Folders(OutputTest):
         shutil.copytree(OLD_CHECKPOINT, self.folder / "saved")
         self.succeeds(self.model("restore open=a:out register put=51", WITH_FOLDER))
         self.assertEqual(self.read(), series(51))
+
+    def test_a_second_resume_from_such_a_one_cuts_back(self):
+        shutil.copytree(OLD_CHECKPOINT, self.folder / "saved")
+        (self.folder / "out").write_text("older\n")
+        self.fails(self.model("restore open=a:out register put=new flush kill", WITH_FOLDER))
+        self.succeeds(self.model("restore open=a:out register put=new", WITH_FOLDER))
+        self.assertEqual(self.read(), "older\nnew\n")
+
+    def test_a_copy_of_the_checkpoint_leaves_the_first_runs_files_alone(self):
+        self.stop_at(150)
+        shutil.copytree(self.folder / "saved", self.folder / "branch")
+        branch = "--job sea --checkpoint-dir branch"
+        self.succeeds(self.model("restore open=a:other register save", branch))
+        (self.folder / "out").rename(self.folder / "kept")
+        shutil.rmtree(self.folder / "branch")
+        shutil.copytree(self.folder / "saved", self.folder / "branch")
+        self.fails(self.model(self.MODEL, branch), "finds 0 bytes")
+        self.assertEqual(self.read("kept"), series(150))
+
+    def test_a_shift_leaves_the_last_ones_own_file_alone(self):
+        self.succeeds(self.model(f"{self.MODEL} run_to=100 put=end unfinished", WITH_FOLDER))
+        (self.folder / "out").rename(self.folder / "kept")
+        self.succeeds(self.model("restore open=a:next register run_to=200", WITH_FOLDER))
+        self.assertEqual(self.read("kept"), series(100) + "end\n")
+
+    def test_without_its_notes_it_sets_aside_what_it_may_have_written(self):
+        later = "open=a:later register put=new flush"
+        self.fails(self.model(f"{self.MODEL} run_to=100 wait_for_disk {later} kill", WITH_FOLDER))
+        shutil.rmtree(self.folder / ".landfall")
+        self.fails(self.model(f"{self.MODEL} kill", WITH_FOLDER))
+        self.succeeds(self.model(f"{self.MODEL} {later}", WITH_FOLDER))
+        self.assertEqual([self.read("later"), self.read("later.cut-1")], ["new\n"] * 2)
+
+    def test_a_long_name_is_shortened_to_set_bytes_aside(self):
+        steps = f"restore open=a:{'n' * 255} register put=1 flush"
+        self.fails(self.model(steps + " kill", WITH_FOLDER))
+        self.succeeds(self.model(steps, WITH_FOLDER))
+        self.assertEqual([self.read("n" * 255), self.read("n" * 240 + ".cut-1")], ["1\n"] * 2)
+
+    def test_another_run_does_not_hide_where_one_without_a_checkpoint_began(self):
+        self.stop_at(50)
+        self.succeeds(self.model("restore open=a:out register put=other"))
+        self.resume()
+        self.assertEqual(self.read("out.cut-1"), series(50) + "other\n")
+
+    def test_a_superseded_run_leaves_its_successors_new_file_alone(self):
+        later = "open=a:later register put=new"
+        old = self.model(f"restore save wait_for_disk touch=paused await=wake {later} put=stale",
+                         WITH_FOLDER)
+        wait_for((self.folder / "paused").exists, "the first run")
+        # The new run does not see the first, as if its locks did not reach another machine.
+        (self.folder / "saved").rename(self.folder / "locked")
+        self.succeeds(self.model(f"restore {later} put=whole", WITH_FOLDER))
+        (self.folder / "wake").touch()
+        self.fails(old, "has been replaced")
+        self.assertEqual(self.read("later"), "new\nwhole\n")
 
     def test_what_another_run_has_appended_is_set_aside(self):
         self.stop_at(100)
@@ -315,6 +460,10 @@ class Replacements(OutputTest):
     def test_nor_before_the_first_checkpoint(self):
         self.outlives("open=fd:out{} register run_to=50", "put=stale@0#0")
         self.assertTrue((self.folder / "woke").exists())
+
+    def test_nor_by_opening_and_registering_it_again(self):
+        self.outlives("open=fd:out{} register run_to=150",
+                      "open=fd:out0@0#0 register@0#0 put=stale@0#0")
 
     def test_nor_by_registering_the_file_late(self):
         self.outlives("open=fd:out{}@1 register@1 barrier",
