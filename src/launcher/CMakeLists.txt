@@ -27,9 +27,8 @@ target_link_libraries(landfall_launcher PUBLIC landfall_attempts
                                         PRIVATE landfall_disk landfall_shm OpenSSL::SSL PkgConfig::ISAL PkgConfig::SODIUM)
 add_subdirectory(pmi)
 
-
 # One command that starts the launchers of many machines.
 add_library(landfall_hosts STATIC
   hosts/carrier.cpp hosts/deputy.cpp hosts/endings.cpp hosts/head.cpp hosts/host_list.cpp
   hosts/pipes.cpp hosts/protocol.cpp hosts/shared_input.cpp hosts/slurm.cpp)
-target_link_libraries(landfall_hosts PUBLIC landfall_launcher PRIVATE PkgConfig::SODIUM util)
+target_link_libraries(landfall_hosts PUBLIC landfall_launcher PRIVATE nlohmann_json::nlohmann_json PkgConfig::SODIUM util)

@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <set>
 
@@ -14,6 +13,7 @@
 #include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
+#include "launcher/descriptors.hpp"
 #include "launcher/pmi/requests.hpp"
 #include "settings/units.hpp"
 
@@ -46,10 +46,7 @@ GatherService::GatherService(const Launch& launch, Duration timeout, Rendezvous&
       board_fd_(checked(::memfd_create("landfall-board", MFD_CLOEXEC), "create shared memory")),
       board_(board_fd_.get()) {
   board_.set_version(own_version());
-  std::array<int, 2> ends{};
-  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
-  socket_ = Fd(ends[0]);
-  ranks_socket_ = Fd(ends[1]);
+  std::tie(socket_, ranks_socket_) = open_packet_sockets();
   const int on = 1;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
 }

@@ -148,4 +148,9 @@ std::string signal_name(int number) {
   return name != nullptr ? fmt::format("SIG{}", name) : fmt::format("signal {}", number);
 }
 
+std::string describe_wait_status(int status) {
+  return WIFEXITED(status) ? fmt::format("exited with status {}", WEXITSTATUS(status))
+                           : "was killed by " + signal_name(WTERMSIG(status));
+}
+
 }  // namespace landfall

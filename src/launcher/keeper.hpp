@@ -45,5 +45,7 @@ int run_in_keeper(const std::function<int(KeeperSignals&)>& work);
 
 /// "SIGKILL"
 std::string signal_name(int number);
+/// "exited with status 3" or "was killed by SIGKILL"
+std::string describe_wait_status(int status);
 
 }  // namespace landfall

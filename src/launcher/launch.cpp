@@ -15,6 +15,7 @@
 #include "base/shell.hpp"
 #include "bootstrap/launcher_ending.hpp"
 #include "launcher/keeper.hpp"
+#include "launcher/reject.hpp"
 #include "launcher/rendezvous/guest.hpp"
 #include "launcher/rendezvous/host.hpp"
 #include "launcher/restart/restarter.hpp"
@@ -35,11 +36,10 @@ std::optional<Meeting> take_meeting(const Launch& launch, const Settings& settin
   // Anybody who can call a launcher can try guesses.
   constexpr std::size_t kShortestToken = 10;
   if (!token || token->size() < kShortestToken) {
-    throw Error(
-        Code::invalid_argument,
-        fmt::format("joining across machines needs the same secret of at least {} characters in "
-                    "LANDFALL_TOKEN on each. Make one with: head -c 24 /dev/urandom | base64",
-                    kShortestToken));
+    reject(
+        "joining across machines needs the same secret of at least {} characters in "
+        "LANDFALL_TOKEN on each. Make one with: head -c 24 /dev/urandom | base64",
+        kShortestToken);
   }
   const Duration timeout = settings.startup_timeout;
   Meeting meeting{resolve_endpoint(launch.seat->rendezvous,
@@ -49,10 +49,10 @@ std::optional<Meeting> take_meeting(const Launch& launch, const Settings& settin
   const int launchers = launch.layout.nodes() + launch.restarts.spare_nodes;
   if (launch.restarts.max_restarts > 0 &&
       ntohs(meeting.endpoint.address.port()) + launchers - 1 > UINT16_MAX) {
-    throw Error(Code::invalid_argument,
-                fmt::format("--rendezvous: the {} launchers listen on a port each, from this one "
-                            "up, which would pass 65535",
-                            launchers));
+    reject(
+        "--rendezvous: the {} launchers listen on a port each, from this one "
+        "up, which would pass 65535",
+        launchers);
   }
   return meeting;
 }
@@ -104,25 +104,23 @@ void check_nodes(const Launch& launch) {
   const int nodes = launch.layout.nodes();
   const int spares = launch.restarts.spare_nodes;
   if (spares > 0 && launch.restarts.max_restarts == 0) {
-    throw Error(Code::invalid_argument, "--spare-nodes needs --max-restarts of 1 or more");
+    reject("--spare-nodes needs --max-restarts of 1 or more");
   }
   if (launch.restarts.step_timeout != Duration() && launch.restarts.max_restarts == 0) {
-    throw Error(Code::invalid_argument, "--step-timeout needs --max-restarts of 1 or more");
+    reject("--step-timeout needs --max-restarts of 1 or more");
   }
   if (launch.restarts.predecessor_is_dead && (!launch.seat || launch.restarts.max_restarts == 0)) {
-    throw Error(Code::invalid_argument,
-                "--predecessor-is-dead needs --node-rank, and --max-restarts of 1 or more");
+    reject("--predecessor-is-dead needs --node-rank, and --max-restarts of 1 or more");
   }
   if (spares >= nodes) {
-    throw Error(Code::invalid_argument,
-                fmt::format("--spare-nodes is {}, but must be less than the {} of --nodes, or both "
-                            "sides of a network cut could run the job",
-                            spares, nodes));
+    reject(
+        "--spare-nodes is {}, but must be less than the {} of --nodes, or both "
+        "sides of a network cut could run the job",
+        spares, nodes);
   }
   if (launch.seat && launch.seat->node >= nodes + spares) {
-    throw Error(Code::invalid_argument,
-                fmt::format("--node-rank is {}, but the nodes are numbered from 0 to {}",
-                            launch.seat->node, nodes + spares - 1));
+    reject("--node-rank is {}, but the nodes are numbered from 0 to {}", launch.seat->node,
+           nodes + spares - 1);
   }
 }
 

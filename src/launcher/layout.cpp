@@ -1,20 +1,13 @@
 #include "launcher/layout.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "base/version.hpp"
-#include "landfall/error.hpp"
+#include "launcher/reject.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
 namespace {
-
-template <class... Arguments>
-[[noreturn]] void reject(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  throw Error(Code::invalid_argument, fmt::format(format, std::forward<Arguments>(arguments)...));
-}
 
 std::vector<int> parse_counts(std::string_view text) {
   std::vector<int> counts;

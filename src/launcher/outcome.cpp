@@ -266,9 +266,7 @@ std::string Outcome::summary() const {
 }
 
 std::string Outcome::describe_exit(int rank, int status) const {
-  const std::string name = layout_.name_rank(rank);
-  if (WIFEXITED(status)) return fmt::format("{} exited with status {}", name, WEXITSTATUS(status));
-  return fmt::format("{} was killed by {}", name, signal_name(WTERMSIG(status)));
+  return layout_.name_rank(rank) + " " + describe_wait_status(status);
 }
 
 }  // namespace landfall

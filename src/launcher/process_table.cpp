@@ -8,7 +8,6 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
-#include <set>
 #include <sstream>
 #include <thread>
 
@@ -21,33 +20,22 @@ namespace {
 
 std::set<pid_t> abandoned;
 
-/// `access` is S_IRUSR or S_IWUSR, which is how /proc shows the mode of a descriptor.
-std::set<std::string> find_pipes(pid_t pid, mode_t access) {
-  std::set<std::string> pipes;
+}  // namespace
+
+std::set<std::string> list_open_files(pid_t pid, std::string_view kind, mode_t access) {
+  std::set<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end;
        !error && entry != end; entry.increment(error)) {
     std::error_code closed;
     const std::string name = std::filesystem::read_symlink(*entry, closed);
     struct stat link {};
-    if (name.starts_with("pipe:") && ::lstat(entry->path().c_str(), &link) == 0 &&
+    if (name.starts_with(kind) && ::lstat(entry->path().c_str(), &link) == 0 &&
         (link.st_mode & access) != 0)
-      pipes.insert(name);
+      names.insert(name);
   }
-  return pipes;
+  return names;
 }
-
-bool has_other_pipe(pid_t pid, pid_t ancestor, int fd) {
-  const auto pipe_of = [&](pid_t each) -> ino_t {
-    struct stat status {};
-    const std::string link = fmt::format("/proc/{}/fd/{}", each, fd);
-    return ::stat(link.c_str(), &status) == 0 && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
-  };
-  const ino_t own = pipe_of(pid);
-  return own != 0 && own != pipe_of(ancestor);
-}
-
-}  // namespace
 
 std::optional<Process> find_process(pid_t pid) {
   // "pid (name) state parent ...", where the name may hold any character.
@@ -64,12 +52,18 @@ std::optional<Process> find_process(pid_t pid) {
 bool is_stopped(pid_t pid) { return find_process(pid).value_or(Process{}).stopped; }
 
 bool is_filter(const Process& process) {
-  return has_other_pipe(process.pid, process.parent, STDIN_FILENO);
+  const auto pipe_of = [](pid_t pid) -> ino_t {
+    struct stat status {};
+    const std::string link = fmt::format("/proc/{}/fd/0", pid);
+    return ::stat(link.c_str(), &status) == 0 && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
+  };
+  const ino_t own = pipe_of(process.pid);
+  return own != 0 && own != pipe_of(process.parent);
 }
 
 bool reads_from(pid_t reader, pid_t writer) {
-  const auto written = find_pipes(writer, S_IWUSR);
-  return std::ranges::any_of(find_pipes(reader, S_IRUSR),
+  const auto written = list_open_files(writer, "pipe:", S_IWUSR);
+  return std::ranges::any_of(list_open_files(reader, "pipe:", S_IRUSR),
                              [&](const auto& pipe) { return written.contains(pipe); });
 }
 

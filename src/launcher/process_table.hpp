@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct Process {
 /// Nothing if it is gone.
 std::optional<Process> find_process(pid_t pid);
 bool is_stopped(pid_t pid);
+/// Their names in /proc, if they begin with `kind`. `access` is S_IRUSR or S_IWUSR.
+std::set<std::string> list_open_files(pid_t pid, std::string_view kind, mode_t access);
 /// Whether `reader` has the reading end of a pipe that `writer` writes.
 bool reads_from(pid_t reader, pid_t writer);
 /// Whether its standard input is a pipe other than its parent's, as in `./model | sort`.

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "bootstrap/fields.hpp"
-#include "landfall/error.hpp"
+#include "launcher/reject.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -54,9 +54,7 @@ bool RunId::precedes(const RunId& other) const {
 RunId parse_run_id(const std::string& text) {
   const auto is_blank = [](unsigned char letter) { return letter <= ' '; };
   const auto refuse = [&](std::string_view why) {
-    throw Error(Code::invalid_argument,
-                fmt::format("'{}' is no run id: {}. Give NAME or NAME.COUNT, such as forecast.7",
-                            text, why));
+    reject("'{}' is no run id: {}. Give NAME or NAME.COUNT, such as forecast.7", text, why);
   };
   if (text.empty()) refuse("it is empty");
   // Most often a variable of the script is unset.

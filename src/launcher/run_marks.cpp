@@ -1,5 +1,6 @@
 #include "launcher/run_marks.hpp"
 
+#include <future>
 #include <set>
 #include <thread>
 
@@ -13,20 +14,12 @@
 namespace landfall {
 namespace {
 
-/// Unlike that of std::async, the future does not wait for the thread as it is destroyed.
-template <class Work>
-auto begin_aside(Work work, std::thread& thread) {
-  std::packaged_task<decltype(work())()> task(std::move(work));
-  auto done = task.get_future();
-  thread = std::thread(std::move(task));
-  return done;
-}
-
 template <class Work>
 auto ask_disk(Duration patience, Work work) {
   constexpr Duration kTick = std::chrono::milliseconds(50);
-  std::thread thread;
-  auto done = begin_aside(std::move(work), thread);
+  std::packaged_task<decltype(work())()> task(std::move(work));
+  auto done = task.get_future();
+  std::thread thread(std::move(task));
   // Counting ticks leaves out the time for which this process is suspended.
   for (Duration waited{}; done.wait_for(kTick) != std::future_status::ready; waited += kTick) {
     if (waited < patience) continue;
@@ -73,13 +66,6 @@ bool has_line_finished(const Launch& launch, const Settings& settings) try {
   return has;
 } catch (const disk::DiskError&) {
   return false;  // The ranks meet the same, and report it.
-}
-
-std::future<void> begin_to_sync_results() {
-  std::thread thread;
-  auto done = begin_aside(disk::sync_results, thread);
-  thread.detach();
-  return done;
 }
 
 int conclude_run(const Launch& launch, const Settings& settings, const EndedJobs& ended,

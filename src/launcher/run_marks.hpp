@@ -1,6 +1,5 @@
 #pragma once
 
-#include <future>
 #include <map>
 #include <string>
 #include <utility>
@@ -23,9 +22,6 @@ std::uint64_t hash_line(const Launch& launch);
 
 /// Whether this line has finished the job that the launcher's own settings name. Says so if it has.
 bool has_line_finished(const Launch& launch, const Settings& settings);
-
-/// On a thread that is left behind if the run fails meanwhile.
-std::future<void> begin_to_sync_results();
 
 /// Once all ranks of the run have succeeded, and their results are synced. Marks the jobs that have
 /// ended unless any has stopped, and gives the launcher's exit status.

@@ -11,8 +11,8 @@
 #include <filesystem>
 
 #include "base/cpu_set.hpp"
-#include "base/fd.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "launcher/descriptors.hpp"
 #include "settings/interface_choice.hpp"
 #include "settings/units.hpp"
 
@@ -42,11 +42,6 @@ std::string find_program(const std::string& name) {
   throw Error(Code::invalid_argument, fmt::format("cannot run '{}': {}", name, obstacle));
 }
 
-void close_standard_input() {
-  const Fd nothing(::open("/dev/null", O_RDONLY));
-  ::dup2(nothing.get(), STDIN_FILENO);
-}
-
 }  // namespace
 
 std::vector<char*> pointers_to(std::vector<std::string>& words) {
@@ -74,10 +69,7 @@ std::optional<Error> Spawned::failure(const Launch& launch) const {
 }
 
 Spawned Spawner::start_ranks(const Launch& launch, const Inheritance& inheritance) const {
-  std::array<int, 2> ends{};
-  checked(::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "open a pipe");
-  Fd failures(ends[0]);
-  const Fd failures_in(ends[1]);
+  Pipe failures(O_NONBLOCK);
   const pid_t keeper = ::getpid();
   std::vector<std::string> words = launch.command;
   const std::vector<char*> arguments = pointers_to(words);
@@ -93,9 +85,9 @@ Spawned Spawner::start_ranks(const Launch& launch, const Inheritance& inheritanc
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() == keeper) become_rank(rank, inheritance, arguments.data(), environment.data());
     const int reason = errno;
-    ::_exit(::write(failures_in.get(), &reason, sizeof reason) < 0 ? 126 : 127);
+    ::_exit(::write(failures.in.get(), &reason, sizeof reason) < 0 ? 126 : 127);
   }
-  return {std::move(pids), std::move(failures)};
+  return {std::move(pids), std::move(failures.out)};
 }
 
 std::vector<std::string> Spawner::environment_of(const Launch& launch, int rank,
@@ -124,7 +116,7 @@ void Spawner::become_rank(int rank, const Inheritance& inheritance, char* const*
                           char* const* environment) const {
   ::setpgid(0, launcher_group_);  // The keeper has left it if this is a restart.
   ::dup2(inheritance.input, STDIN_FILENO);
-  if (rank != 0) close_standard_input();
+  if (rank != 0) ::dup2(Fd(::open("/dev/null", O_RDONLY)).get(), STDIN_FILENO);
   ::fcntl(inheritance.socket, F_SETFD, 0);
   ::fcntl(inheritance.board, F_SETFD, 0);
   ::setrlimit(RLIMIT_NOFILE, &user_descriptor_limit_);

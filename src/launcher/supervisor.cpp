@@ -1,7 +1,6 @@
 #include "launcher/supervisor.hpp"
 
 #include <fmt/format.h>
-#include <sys/epoll.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -9,6 +8,8 @@
 #include "base/clock.hpp"
 #include "base/engine_exit.hpp"
 #include "base/log.hpp"
+#include "checkpoint/aside.hpp"
+#include "checkpoint/disk/finished_mark.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "settings/units.hpp"
 
@@ -59,10 +60,8 @@ Supervisor::Supervisor(const Launch& launch, const Settings& settings, const Spa
       checkpoints_(checkpoints),
       outcome_(launch.layout),
       gather_(launch, settings.startup_timeout, rendezvous, outcome_, checkpoints),
-      sockets_(checked(::epoll_create1(EPOLL_CLOEXEC), "watch sockets")),
       advanced_at_(clock_now()) {
-  epoll_event event{EPOLLIN, {}};
-  checked(::epoll_ctl(sockets_.get(), EPOLL_CTL_ADD, gather_.fd(), &event), "watch a socket");
+  sockets_.add(gather_.fd());
 }
 
 int Supervisor::run(EventLoop& loop, KeeperSignals& signals, Time since) {
@@ -190,8 +189,7 @@ bool Supervisor::awaits_last_output(Time now) {
                                     launch_.layout.node_of(launch_.first_rank())));
     return false;
   }
-  epoll_event event{EPOLLIN, {}};
-  ::epoll_ctl(sockets_.get(), EPOLL_CTL_ADD, last_output_.fd(), &event);  // Unless it is there.
+  if (last_output_.fd() >= 0) sockets_.add(last_output_.fd());
   return true;
 }
 
@@ -199,7 +197,7 @@ bool Supervisor::awaits_last_output(Time now) {
 bool Supervisor::awaits_sync() try {
   if (settings_.checkpoint_dir.empty() && outcome_.programs().ended_jobs().empty()) return false;
   if (!leftovers_ || !leftovers_->are_gone()) return true;  // A filter may still hold results.
-  if (!sync_) sync_ = begin_to_sync_results();
+  if (!sync_) sync_ = begin_aside(disk::sync_results);
   if (!sync_->valid()) return false;
   if (sync_->wait_for(0s) != std::future_status::ready) return true;
   sync_->get();
@@ -267,9 +265,9 @@ void Supervisor::start_ranks(const std::string& route, const std::string& tag) {
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
     if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
     inheritance.retry = retry_;
-    inheritance.pmi = &pmi_.emplace(
-        launch_, tag, LauncherLink{inheritance.socket, inheritance.board}, spawner_.mpi_files());
-    pmi_->watch_with(sockets_.get());
+    inheritance.pmi =
+        &pmi_.emplace(launch_, tag, LauncherLink{inheritance.socket, inheritance.board},
+                      spawner_.mpi_files(), sockets_);
     spawned_ = spawner_.start_ranks(launch_, inheritance);
     for (const pid_t pid : spawned_.pids) {
       outcome_.note_start(rank);

@@ -29,7 +29,7 @@ class Supervisor {
   int run(EventLoop& loop, KeeperSignals& signals, Time since);
 
   /// advance() is due when this is readable, after a signal, and at the deadline.
-  int fd() const { return sockets_.get(); }
+  int fd() const { return sockets_.fd(); }
   Time deadline() const;
   void advance(Time now);
   void handle_signal(const ReceivedSignal& signal, Time now);
@@ -118,7 +118,7 @@ class Supervisor {
   CheckpointService* checkpoints_;
   Outcome outcome_;
   GatherService gather_;
-  Fd sockets_;  ///< An epoll set of those on which ranks call.
+  SocketSet sockets_;  ///< Those on which ranks call.
   std::optional<PmiService> pmi_;
   Time advanced_at_;
   Spawned spawned_;

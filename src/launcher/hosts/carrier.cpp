@@ -26,11 +26,6 @@ std::string line_that_starts_a_deputy() {
 
 }  // namespace
 
-std::string describe_wait_status(int status) {
-  return WIFEXITED(status) ? fmt::format("exited with status {}", WEXITSTATUS(status))
-                           : "was killed by " + signal_name(WTERMSIG(status));
-}
-
 Carrier::Carrier(const std::string& command, std::string host, const rlimit& limit)
     : host_(std::move(host)) {
   Pipe input;

@@ -54,7 +54,4 @@ class Carrier {
   bool is_greeted_ = false;
 };
 
-/// "exited with status 3" or "was killed by SIGKILL"
-std::string describe_wait_status(int status);
-
 }  // namespace landfall

@@ -56,11 +56,9 @@ Fd copy_of(int fd) { return Fd(checked(::fcntl(fd, F_DUPFD_CLOEXEC, 3), "reach `
 
 /// Gives a socket that keeps `file` open while any process has the socket, until one reads from it.
 Fd hold_open(const Fd& file) {
-  std::array<int, 2> ends{};
-  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
-  const Fd sender(ends[0]);
+  auto [sender, holder] = open_packet_sockets();
   send_packet(sender.get(), "x", file.get());
-  return Fd(ends[1]);
+  return std::move(holder);
 }
 
 class Deputy {

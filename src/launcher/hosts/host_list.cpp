@@ -10,6 +10,7 @@
 #include "base/fd.hpp"
 #include "base/ip_address.hpp"
 #include "launcher/hosts/pipes.hpp"
+#include "launcher/reject.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -19,11 +20,6 @@ namespace {
 constexpr std::size_t kMostEntries = 1 << 20;
 constexpr std::size_t kMostFileBytes = 64 << 20;
 constexpr std::size_t kLongestName = 300;
-
-template <class... Arguments>
-[[noreturn]] void reject(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  throw Error(Code::invalid_argument, fmt::format(format, std::forward<Arguments>(arguments)...));
-}
 
 void replace_all(std::string& text, std::string_view old_text, std::string_view new_text) {
   std::string result;

@@ -3,9 +3,6 @@
 #include <fcntl.h>
 #include <sys/signalfd.h>
 
-#include <algorithm>
-#include <array>
-
 #include "launcher/keeper.hpp"
 
 namespace landfall {
@@ -17,13 +14,6 @@ Fd without_waiting(Fd fd) {
 }
 
 }  // namespace
-
-Pipe::Pipe() {
-  std::array<int, 2> ends{};
-  checked(::pipe2(ends.data(), O_CLOEXEC), "open a pipe");
-  out = Fd(ends[0]);
-  in = Fd(ends[1]);
-}
 
 ssize_t read_more(int fd, std::string& bytes) {
   constexpr std::size_t kPagesOfAPipe = 16;

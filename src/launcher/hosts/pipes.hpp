@@ -4,16 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "base/fd.hpp"
+#include "launcher/descriptors.hpp"
 
 namespace landfall {
-
-struct Pipe {
-  Pipe();
-
-  Fd out;
-  Fd in;
-};
 
 /// Appends what one read() gives, and returns its result. That empties a pipe, so it cuts no write
 /// in two that the pipe has kept whole.

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <climits>
+#include <nlohmann/json.hpp>
 
 #include "base/clock.hpp"
 #include "landfall/error.hpp"
@@ -21,11 +22,9 @@ constexpr std::size_t kMostFrameBytes = 16 << 20;
               "its messages arrive changed; --launch-with must add no terminal or labels");
 }
 
-int number_in(const std::string& text) { return static_cast<int>(parse_count(text, 0, INT_MAX)); }
-
 }  // namespace
 
-int Frame::number() const { return number_in(text); }
+int Frame::number() const { return static_cast<int>(parse_count(text, 0, INT_MAX)); }
 
 std::string encode(const Frame& frame) {
   std::string bytes(1, static_cast<char>(frame.kind));
@@ -44,31 +43,17 @@ std::optional<Frame> take_frame(std::string& bytes) {
   return frame;
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostOrder, first_host, node, nodes, ranks_per_node, port, run_id,
+                                   token, folder, words, environment, input_path, input_identity,
+                                   wants_terminal)
+
 std::string encode(const HostOrder& order) {
-  return pack({order.first_host, std::to_string(order.node), std::to_string(order.nodes),
-               order.ranks_per_node, std::to_string(order.port), order.run_id, order.token,
-               order.folder, pack(order.words), pack(order.environment), order.input_path,
-               order.input_identity, order.wants_terminal ? "terminal" : ""});
+  std::string bytes;
+  nlohmann::json::to_msgpack(order, bytes);
+  return bytes;
 }
 
-HostOrder decode_order(std::string_view bytes) {
-  const Fields fields = unpack(bytes);
-  std::size_t taken = 0;
-  const auto next = [&] { return fields.at(taken++); };
-  return {.first_host = next(),
-          .node = number_in(next()),
-          .nodes = number_in(next()),
-          .ranks_per_node = next(),
-          .port = number_in(next()),
-          .run_id = next(),
-          .token = next(),
-          .folder = next(),
-          .words = unpack(next()),
-          .environment = unpack(next()),
-          .input_path = next(),
-          .input_identity = next(),
-          .wants_terminal = !next().empty()};
-}
+HostOrder decode_order(std::string_view bytes) { return nlohmann::json::from_msgpack(bytes); }
 
 std::string identify_file(int fd) {
   struct stat status {};

@@ -1,23 +1,17 @@
 #pragma once
 
-#include <fcntl.h>
-
 #include <map>
 #include <vector>
 
 #include "bootstrap/output_receipt.hpp"
+#include "launcher/descriptors.hpp"
 
 namespace landfall {
 
 /// The deputy's end of each OutputReceipt. It counts frames of output.
 class ReceiptDesk {
  public:
-  ReceiptDesk() {
-    std::array<int, 2> ends{};
-    checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "open a socket");
-    own_end_ = Fd(ends[0]);
-    ranks_end_ = Fd(ends[1]);
-  }
+  ReceiptDesk() { std::tie(own_end_, ranks_end_) = open_packet_sockets(); }
 
   /// In the launcher, for itself and its ranks.
   void bequeath() const {

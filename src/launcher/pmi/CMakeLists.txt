@@ -18,8 +18,7 @@ target_compile_options(finalize-report PRIVATE -fno-sanitize=all -fplt)
 target_link_options(finalize-report PRIVATE -nostdlib LINKER:-z,lazy LINKER:-z,undefs)
 set_target_properties(finalize-report PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${folder})
 
-target_sources(landfall_launcher PRIVATE mpi_files.cpp service.cpp)
+target_sources(landfall_launcher PRIVATE mpi_files.cpp service.cpp stopped_ranks.cpp)
 set_source_files_properties(service.cpp TARGET_DIRECTORY landfall_launcher
                             PROPERTIES COMPILE_DEFINITIONS LANDFALL_BIN_TO_LIB="${bin_to_lib}")
 add_dependencies(landfall_launcher landfall-pmi finalize-report)
-target_sources(landfall_launcher PRIVATE stopped_ranks.cpp)

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <spawn.h>
-#include <sys/epoll.h>
 
 #include <algorithm>
 #include <csignal>
@@ -72,12 +71,15 @@ PmiService::Listener::Listener()
 }
 
 PmiService::PmiService(const Launch& launch, const std::string& tag, LauncherLink link,
-                       const MpiFiles& files)
+                       const MpiFiles& files, const SocketSet& sockets)
     : launch_(launch),
       link_(link),
       files_(files),
+      sockets_(sockets),
       folder_(files.draw_folder()),
-      job_name_(fmt::format("{}{:x}", kPmiJobPrefix, hash_text(tag))) {}
+      job_name_(fmt::format("{}{:x}", kPmiJobPrefix, hash_text(tag))) {
+  for (const Listener* listener : {&pmix_, &pmi1_}) sockets_.add(listener->socket.get());
+}
 
 PmiService::~PmiService() {
   // The keeper is giving up. Ranks that still ran could make the folder again.
@@ -116,14 +118,6 @@ Variables PmiService::variables_of(int rank) const {
       {"OMPI_MCA_osc_rdma_backing_directory", folder_},
       {"OMPI_MCA_osc_ucx_backing_directory", folder_},
   };
-}
-
-void PmiService::watch_with(int epoll) {
-  epoll_ = epoll;
-  for (const Listener* listener : {&pmix_, &pmi1_}) {
-    epoll_event event{EPOLLIN, {}};
-    checked(::epoll_ctl(epoll, EPOLL_CTL_ADD, listener->socket.get(), &event), "watch a socket");
-  }
 }
 
 void PmiService::advance() {
@@ -167,7 +161,7 @@ void PmiService::start_server() {
 
 void PmiService::stop_listening() {
   for (Listener* listener : {&pmix_, &pmi1_}) {
-    if (listener->socket) ::epoll_ctl(epoll_, EPOLL_CTL_DEL, listener->socket.get(), nullptr);
+    if (listener->socket) sockets_.remove(listener->socket.get());
     listener->socket = Fd();
   }
 }

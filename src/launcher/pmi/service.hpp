@@ -6,8 +6,8 @@
 #include <map>
 #include <string>
 
-#include "base/fd.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "launcher/descriptors.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/pmi/mpi_files.hpp"
 
@@ -22,9 +22,10 @@ bool is_pmi_variable(std::string_view name);
 /// listens until a rank calls, and then starts landfall-pmi, so other programs pay nothing for it.
 class PmiService {
  public:
-  /// `tag` tells this attempt from all others. Throws Error if it cannot listen.
-  PmiService(const Launch& launch, const std::string& tag, LauncherLink link,
-             const MpiFiles& files);
+  /// `tag` tells this attempt from all others. `sockets` becomes readable at the first call. Throws
+  /// Error if it cannot listen.
+  PmiService(const Launch& launch, const std::string& tag, LauncherLink link, const MpiFiles& files,
+             const SocketSet& sockets);
   PmiService(const PmiService&) = delete;
   PmiService& operator=(const PmiService&) = delete;
   ~PmiService();
@@ -32,8 +33,6 @@ class PmiService {
   Variables variables_of(int rank) const;
   std::array<int, 2> ports() const { return {pmix_.port, pmi1_.port}; }
 
-  /// Adds the listeners to an epoll set, which becomes readable at the first call.
-  void watch_with(int epoll);
   /// Starts landfall-pmi if a rank has called. Throws Error if that fails.
   void advance();
   /// Returns whether this child, which has been reaped, was a landfall-pmi that is still needed.
@@ -55,11 +54,11 @@ class PmiService {
   const Launch& launch_;
   LauncherLink link_;
   const MpiFiles& files_;
+  const SocketSet& sockets_;
   std::string folder_;
   std::string job_name_;  ///< The same on all launchers.
   Listener pmix_;
   Listener pmi1_;
-  int epoll_ = -1;
   pid_t server_ = 0;
 };
 

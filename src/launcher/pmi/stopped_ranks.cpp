@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 #include <netinet/in.h>
+#include <sys/stat.h>
 
-#include <filesystem>
 #include <fstream>
 #include <sstream>
 
@@ -29,11 +29,8 @@ std::set<std::string> find_callers(const StoppedRanks::Ports& ports) {
 /// A wrapper lacks the program's socket, and a helper that has inherited it comes later.
 pid_t find_mpi_program(const std::vector<Process>& family, const std::set<std::string>& callers) {
   for (const Process& process : family) {
-    std::error_code error;
-    std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process.pid), error);
-    for (; !error && entry != end(entry); entry.increment(error)) {
-      std::error_code closed;
-      if (callers.contains(std::filesystem::read_symlink(*entry, closed))) return process.pid;
+    for (const std::string& socket : list_open_files(process.pid, "socket:", S_IRUSR)) {
+      if (callers.contains(socket)) return process.pid;
     }
   }
   return family.front().pid;

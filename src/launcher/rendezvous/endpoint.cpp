@@ -9,7 +9,7 @@
 
 #include "base/clock.hpp"
 #include "base/log.hpp"
-#include "landfall/error.hpp"
+#include "launcher/reject.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 #include "settings/units.hpp"
 
@@ -46,16 +46,13 @@ void check_host(const TcpEndpoint& endpoint) {
   const std::string host = endpoint.host();
   const std::optional<IpAddress> address = IpAddress::parse(host.substr(0, host.find('%')));
   if (address && needs_scope(*address)) {
-    throw Error(Code::invalid_argument,
-                fmt::format("{} is link-local; give the machines other IPv6 addresses", host));
+    reject("{} is link-local; give the machines other IPv6 addresses", host);
   }
   const bool fits = name.starts_with('[')
                         ? address && name.substr(0, name.rfind(':')) == "[" + host + "]"
                         : !host.empty() && std::ranges::count(name, ':') == 1;
   if (fits) return;
-  throw Error(
-      Code::invalid_argument,
-      fmt::format("'{}' is not a host and a port, such as host0:7400 or [fd00::1]:7400", name));
+  reject("'{}' is not a host and a port, such as host0:7400 or [fd00::1]:7400", name);
 }
 
 }  // namespace
@@ -93,8 +90,7 @@ TcpEndpoint resolve_endpoint(const std::string& name, std::optional<Duration> pa
   if (!trouble.empty()) log_line("--rendezvous: {}; waiting for it", trouble);
   for (Duration waited{}; patience && !trouble.empty();) {
     if (waited >= *patience) {
-      throw Error(Code::invalid_argument,
-                  describe_lateness(trouble + "; it did not appear", *patience));
+      reject("{}", describe_lateness(trouble + "; it did not appear", *patience));
     }
     std::this_thread::sleep_for(kLookUpPeriod);
     // A slow name server counts. A suspension does not, or in a look-up for at most half the time.

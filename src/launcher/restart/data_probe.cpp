@@ -115,7 +115,7 @@ void DataProbe::advance(const std::vector<ProbeTarget>& targets, bool is_needed,
 }
 
 void DataProbe::receive(Time now) {
-  for (const int socket : sockets_.each_fd()) receive_on(socket, now);
+  for (const auto& [card, socket] : sockets_.each()) receive_on(socket.get(), now);
 }
 
 void DataProbe::receive_on(int socket, Time now) {

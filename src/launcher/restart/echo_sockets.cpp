@@ -1,7 +1,5 @@
 #include "launcher/restart/echo_sockets.hpp"
 
-#include <sys/epoll.h>
-
 #include <algorithm>
 
 #include "base/bound_socket.hpp"
@@ -13,8 +11,6 @@ namespace {
 constexpr int kPortsToTry = 4;
 
 }  // namespace
-
-EchoSockets::EchoSockets() : all_(checked(::epoll_create1(EPOLL_CLOEXEC), "watch sockets")) {}
 
 void EchoSockets::bind(const std::vector<Interface>& cards) {
   const auto is_on = [](const Socket& socket, const Interface& card) {
@@ -29,8 +25,7 @@ void EchoSockets::bind(const std::vector<Interface>& cards) {
 
 void EchoSockets::add(const Interface& card) try {
   BoundSocket bound = bind_udp(card.address, ntohs(port_));
-  epoll_event event{EPOLLIN, {}};
-  checked(::epoll_ctl(fd(), EPOLL_CTL_ADD, bound.socket.get(), &event), "watch a socket");
+  all_.add(bound.socket.get());
   port_ = bound.port;
   sockets_.push_back({card, std::move(bound.socket)});
 } catch (const Error&) {
@@ -47,12 +42,6 @@ void EchoSockets::send(Bytes bytes, const SocketAddress& target) const {
       ::sendto(each.fd.get(), bytes.data(), bytes.size(), MSG_DONTWAIT, target.get(),
                target.size());
   }
-}
-
-std::vector<int> EchoSockets::each_fd() const {
-  std::vector<int> fds(sockets_.size());
-  std::ranges::transform(sockets_, fds.begin(), [](const Socket& each) { return each.fd.get(); });
-  return fds;
 }
 
 }  // namespace landfall

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "base/fd.hpp"
+#include "launcher/descriptors.hpp"
 #include "settings/interface.hpp"
 
 namespace landfall {
@@ -11,28 +11,26 @@ namespace landfall {
 /// A UDP socket on each of some addresses, all with one port.
 class EchoSockets {
  public:
-  EchoSockets();
+  struct Socket {
+    Interface card;
+    Fd fd;
+  };
 
   /// Keeps the port if it can. Leaves out an address that cannot be bound.
   void bind(const std::vector<Interface>& cards);
   /// In network byte order.
   std::uint16_t port() const { return port_; }
   /// Readable if any socket is.
-  int fd() const { return all_.get(); }
+  int fd() const { return all_.fd(); }
 
   /// From the cards on the subnet of `target`, or else from all, since any may be dead.
   void send(Bytes bytes, const SocketAddress& target) const;
-  std::vector<int> each_fd() const;
+  const std::vector<Socket>& each() const { return sockets_; }
 
  private:
-  struct Socket {
-    Interface card;
-    Fd fd;
-  };
-
   void add(const Interface& card);
 
-  Fd all_;
+  SocketSet all_;
   std::vector<Socket> sockets_;
   std::uint16_t port_ = 0;
 };

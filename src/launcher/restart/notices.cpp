@@ -2,20 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <thread>
 #include <utility>
 
 #include "base/format.hpp"
 #include "base/log.hpp"
+#include "checkpoint/aside.hpp"
 #include "launcher/keeper.hpp"
 
 namespace landfall {
 
 std::future<void> log_in_background(std::string line) {
-  std::packaged_task<void()> task([line = std::move(line)] { log_line("{}", line); });
-  std::future<void> is_written = task.get_future();
-  std::thread(std::move(task)).detach();
-  return is_written;
+  return begin_aside([line = std::move(line)] { log_line("{}", line); });
 }
 
 std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules, bool has_folder) {

@@ -1,6 +1,5 @@
 #include "launcher/restart/standard_input.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <isa-l/crc64.h>
 #include <poll.h>
@@ -30,16 +29,19 @@ void extend(InputDigest& digest, std::string_view bytes) {
                                 bytes.size());
 }
 
-std::array<Fd, 2> open_pipe() {
-  std::array<int, 2> ends{};
-  checked(::pipe2(ends.data(), O_CLOEXEC), "open a pipe");
-  return {Fd(ends[0]), Fd(ends[1])};
+/// By a chunk of at most `most` bytes. Returns false at the end of the input.
+bool extend_from_file(InputDigest& digest, off_t start, std::size_t most) {
+  std::string chunk(std::min(most, kFileChunkBytes), '\0');
+  const ssize_t count =
+      ::pread(STDIN_FILENO, chunk.data(), chunk.size(), start + static_cast<off_t>(digest.bytes));
+  if (count > 0) extend(digest, std::string_view(chunk).substr(0, count));
+  return count > 0;
 }
 
 /// As read(), but leaves the bytes in the pipe.
-ssize_t peek_pipe(int pipe, const std::array<Fd, 2>& scratch, std::string& into) {
-  const ssize_t count = ::tee(pipe, scratch[1].get(), into.size(), 0);
-  return count > 0 ? ::read(scratch[0].get(), into.data(), count) : count;
+ssize_t peek_pipe(int pipe, const Pipe& scratch, std::string& into) {
+  const ssize_t count = ::tee(pipe, scratch.in.get(), into.size(), 0);
+  return count > 0 ? ::read(scratch.out.get(), into.data(), count) : count;
 }
 
 Duration modification_time() {
@@ -56,7 +58,7 @@ StandardInput::StandardInput(Duration patience, Duration shutdown_spread)
   struct stat status {};
   checked(::fstat(STDIN_FILENO, &status), "examine the standard input");
   if (S_ISFIFO(status.st_mode)) kind_ = Kind::pipe;
-  if (kind_ == Kind::pipe) scratch_ = open_pipe();
+  if (kind_ == Kind::pipe) scratch_.emplace();
   if (S_ISSOCK(status.st_mode)) kind_ = Kind::socket;
   const bool is_dev_null = S_ISCHR(status.st_mode) && status.st_rdev == makedev(1, 3);
   if (!S_ISREG(status.st_mode) && !is_dev_null) return;
@@ -68,13 +70,13 @@ int StandardInput::begin_attempt(const InputDigest& earlier) {
   if (kind_ == Kind::file && start_ >= 0) {
     checked(::lseek(STDIN_FILENO, start_, SEEK_SET), "rewind the standard input");
   } else if (kind_ == Kind::pipe || kind_ == Kind::socket) {
-    auto [out, in] = open_pipe();
+    auto [out, in] = Pipe();
     // A pipe of one page is writable only when it is empty, which shows that rank 0 has read it.
     checked(::fcntl(in.get(), F_SETPIPE_SZ, kChunkBytes), "size a pipe");
     ranks_end_ = std::move(out);
     feeders_end_ = std::move(in);
   } else if (kind_ == Kind::device && earlier.has_ended) {
-    ranks_end_ = std::move(open_pipe()[0]);  // Rank 0 had an empty input, which a terminal is not.
+    ranks_end_ = Pipe().out;  // Rank 0 had an empty input, which a terminal is not.
   }
   if (pollfd ended{STDIN_FILENO, POLLRDHUP, 0}; ::poll(&ended, 1, 0) > 0) shutdown_spread_ = {};
   modified_at_ = modification_time();
@@ -118,11 +120,7 @@ StandardInput::State StandardInput::state() {
 void StandardInput::follow_growth(InputDigest& digest) const {
   const off_t reached = ::lseek(STDIN_FILENO, 0, SEEK_CUR) - start_;
   while (std::cmp_less(digest.bytes, reached)) {
-    std::string chunk(std::min<std::uint64_t>(kFileChunkBytes, reached - digest.bytes), '\0');
-    const ssize_t count = ::pread(STDIN_FILENO, chunk.data(), chunk.size(),
-                                  start_ + static_cast<off_t>(digest.bytes));
-    if (count <= 0) return;
-    extend(digest, std::string_view(chunk).substr(0, count));
+    if (!extend_from_file(digest, start_, reached - digest.bytes)) return;
     digest.has_ended = false;
   }
 }
@@ -169,14 +167,10 @@ std::string StandardInput::describe_trouble(const InputDigest& earlier, bool is_
 }
 
 bool StandardInput::check_file(const InputDigest& earlier) {
-  std::string chunk(kFileChunkBytes, '\0');
   for (seen_ = {}; !seen_.has_ended;) {
     if (is_stopped() || (seen_.bytes == earlier.bytes && seen_.hash != earlier.hash)) return false;
     const std::size_t most = seen_.bytes < earlier.bytes ? earlier.bytes - seen_.bytes : SIZE_MAX;
-    const ssize_t count = ::pread(STDIN_FILENO, chunk.data(), std::min(most, chunk.size()),
-                                  start_ + static_cast<off_t>(seen_.bytes));
-    seen_.has_ended = count <= 0;
-    if (count > 0) extend(seen_, std::string_view(chunk).substr(0, count));
+    seen_.has_ended = !extend_from_file(seen_, start_, most);
   }
   // The very same file may have grown, but another machine's longer one is another input.
   const bool may_go_on = !earlier.has_ended || earlier == accepted_file_;
@@ -200,9 +194,9 @@ std::string StandardInput::record_more(Time deadline) {
   if (seen_.has_ended || read_error_ != 0 ||
       !wait_any_readable({STDIN_FILENO, stop_.get()}, deadline) || is_stopped())
     return "";
-  const ssize_t count = TEMP_FAILURE_RETRY(
-      kind_ == Kind::pipe ? peek_pipe(STDIN_FILENO, scratch_, chunk)
-                          : ::recv(STDIN_FILENO, chunk.data(), chunk.size(), MSG_PEEK));
+  const ssize_t count =
+      TEMP_FAILURE_RETRY(scratch_ ? peek_pipe(STDIN_FILENO, *scratch_, chunk)
+                                  : ::recv(STDIN_FILENO, chunk.data(), chunk.size(), MSG_PEEK));
   if (count < 0) {
     read_error_ = errno;
     return "";

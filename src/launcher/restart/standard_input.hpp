@@ -2,14 +2,13 @@
 
 #include <sys/types.h>
 
-#include <array>
 #include <atomic>
 #include <mutex>
 #include <string>
 #include <thread>
 
-#include "base/fd.hpp"
 #include "base/time.hpp"
+#include "launcher/descriptors.hpp"
 #include "launcher/restart/status.hpp"
 
 namespace landfall {
@@ -69,9 +68,9 @@ class StandardInput {
   Duration shutdown_spread_;
   std::atomic<bool> is_shut_down_ = false;
   Kind kind_ = Kind::device;
-  off_t start_ = 0;            ///< In a file.
-  Duration modified_at_{};     ///< Of a file, as the attempt began.
-  std::array<Fd, 2> scratch_;  ///< A pipe, through which to peek at one.
+  off_t start_ = 0;              ///< In a file.
+  Duration modified_at_{};       ///< Of a file, as the attempt began.
+  std::optional<Pipe> scratch_;  ///< Through which to peek at a pipe.
   Fd ranks_end_;
   Fd stop_;
   std::thread server_;
