@@ -2,25 +2,25 @@
 
 #include <algorithm>
 
+#include "base/format.hpp"
+
 namespace landfall {
 
-void Bulletins::add(int node, const Fd& file, std::string_view run) {
+void Bulletins::add(const Fd& file, std::string_view run) {
   if (size_of_file(file) < sizeof(Bulletin)) throw Error(Code::startup, "its page is too short");
   std::erase_if(pages_, [&](const Page& page) {
     const bool is_over = page->is_over.load();
     if (is_over) steps_of_ended_jobs_ += page->steps.load();
     return is_over;
   });
-  pages_.push_back({node, Mapping(file)});
+  pages_.push_back({Mapping(file)});
   pages_.back()->run.set(run);
-  show(pages_.back());
+  show_on(pages_.back());
 }
 
-std::optional<Bulletins::SlowNode> Bulletins::slow() const {
-  for (const Page& page : pages_) {
-    if (page->is_slow.load() && !page->is_over.load()) return {{page.node, page->why_slow.get()}};
-  }
-  return std::nullopt;
+bool Bulletins::is_slow() const {
+  return std::ranges::any_of(pages_,
+                             [](const Page& page) { return page->is_slow && !page->is_over; });
 }
 
 std::uint64_t Bulletins::steps() const {
@@ -37,19 +37,15 @@ double Bulletins::steps_per_second() const {
   return most;
 }
 
-void Bulletins::show_spares(int count, const std::string& names) {
-  spares_ = count;
-  spare_names_ = names;
-  for (const Page& page : pages_) show(page);
+void Bulletins::show(const std::vector<int>& spares, int restarts, int most_restarts) {
+  spares_ = static_cast<int>(spares.size());
+  spare_names_ = spares.empty() ? "" : name_all("launcher", spares);
+  restarts_ = restarts;
+  most_restarts_ = most_restarts;
+  for (const Page& page : pages_) show_on(page);
 }
 
-void Bulletins::show_restarts(int used, int most) {
-  restarts_ = used;
-  most_restarts_ = most;
-  for (const Page& page : pages_) show(page);
-}
-
-void Bulletins::show(const Page& page) const {
+void Bulletins::show_on(const Page& page) const {
   page->spare_names.set(spare_names_);
   page->spares.store(spares_);
   page->restarts.store(restarts_);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,33 +12,26 @@ namespace landfall {
 /// `landfall status` of the launchers. No call waits.
 class Bulletins {
  public:
-  struct SlowNode {
-    int node;
-    std::string reason;
-  };
-
   /// Throws if `file` is no Bulletin.
-  void add(int node, const Fd& file, std::string_view run);
+  void add(const Fd& file, std::string_view run);
 
-  /// One whose machine has stayed slow. Its engine has said so.
-  std::optional<SlowNode> slow() const;
+  /// Whether an engine has said that its machine has stayed slow.
+  bool is_slow() const;
   /// Grows with each step of each rank, at most 0.5 s later.
   std::uint64_t steps() const;
   /// Of an average rank over 9 s, at most 3 s ago. Zero in a job's first 3 s.
   double steps_per_second() const;
 
-  void show_spares(int count, const std::string& names);
-  void show_restarts(int used, int most);
+  void show(const std::vector<int>& spares, int restarts, int most_restarts);
 
  private:
   struct Page {
-    int node;
     Mapping mapping;
 
     Bulletin* operator->() const { return reinterpret_cast<Bulletin*>(mapping.bytes().data()); }
   };
 
-  void show(const Page& page) const;
+  void show_on(const Page& page) const;
 
   std::vector<Page> pages_;
   std::uint64_t steps_of_ended_jobs_ = 0;

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <set>
 
 #include "base/version.hpp"
 #include "bootstrap/compression.hpp"
@@ -26,13 +25,6 @@ constexpr const char* kStartedTogether =
     "a rank joins a job while it is in MPI_Init or MPI_Finalize";
 
 std::string encode_part(std::string_view part) { return pack({compress(part)}); }
-
-/// Returns all parts, joined end to end.
-std::string decode_answer(std::string_view answer) {
-  std::string all;
-  for (const std::string& part : unpack(answer)) all += expand(part);
-  return all;
-}
 
 }  // namespace
 
@@ -102,9 +94,7 @@ void GatherService::handle(const Fields& request, pid_t sender, Fd attached, Tim
     if (request[5] == "unheard") outcome_.note_unheard_node();
     if (request[5] == "aborted") outcome_.note_abort();
   } else if (is_message(request, kBulletinRequest, 1)) {
-    if (attached)
-      bulletins_.add(launch_.layout.node_of(rank), attached,
-                     launch_.seat ? launch_.seat->run.text : "");
+    if (attached) bulletins_.add(attached, launch_.seat ? launch_.seat->run.text : "");
   } else if (is_message(request, kShortageRequest, 2)) {
     const JobLayout& layout = launch_.layout;
     outcome_.note_shortage(
@@ -201,15 +191,14 @@ void GatherService::enter_mpi(int rank, Time now) {
   if (entering_mpi_.empty()) deadline_ = now + timeout_;
   entering_mpi_.insert(rank);
   fail_if_closed();
-  if (std::ssize(entering_mpi_) < launch_.end_rank() - launch_.first_rank()) return;
+  if (std::ssize(entering_mpi_) < launch_.own_ranks()) return;
   entering_mpi_.clear();
   deadline_ = kNever;
   awaits_first_fence_ = has_new_mpi_programs_ = true;
 }
 
 void GatherService::enter_fence(const Fd& data, Time now) {
-  if (std::exchange(is_in_fence_, true) ||
-      std::ssize(contributions_) == launch_.end_rank() - launch_.first_rank()) {
+  if (std::exchange(is_in_fence_, true) || std::ssize(contributions_) == launch_.own_ranks()) {
     close(kStartedTogether);
   }
   fail_if_closed();
@@ -224,7 +213,7 @@ void GatherService::enter_fence(const Fd& data, Time now) {
 }
 
 void GatherService::refuse(const std::string& reason) {
-  if (!outcome_.failed()) outcome_.blame(launch_.layout.node_of(launch_.first_rank()));
+  if (!outcome_.failed()) outcome_.blame(launch_.own_node());
   outcome_.note_error(reason);
   board_.fail(reason);
   close(reason);
@@ -237,7 +226,7 @@ void GatherService::contribute(int rank, const std::string& bytes, Time now) {
   }
   if (is_in_fence_) close(kStartedTogether);
   fail_if_closed();
-  if (closed_ || std::ssize(contributions_) < launch_.end_rank() - launch_.first_rank()) return;
+  if (closed_ || std::ssize(contributions_) < launch_.own_ranks()) return;
   Fields part;
   for (auto& entry : contributions_) part.push_back(std::move(entry.second));
   rendezvous_.send({message::kPart, encode_part(pack(part))});
@@ -246,7 +235,9 @@ void GatherService::contribute(int rank, const std::string& bytes, Time now) {
 }
 
 void GatherService::answer(std::string_view bytes) {
-  board_.post(decode_answer(bytes));
+  std::string all;
+  for (const std::string& part : unpack(bytes)) all += expand(part);
+  board_.post(all);
   contributions_.clear();
   is_in_fence_ = false;
   deadline_ = kNever;

@@ -31,6 +31,7 @@ class GatherService {
   int fd() const { return socket_.get(); }
   int ranks_socket() const { return ranks_socket_.get(); }
   int board_fd() const { return board_fd_.get(); }
+  AnswerBoard& board() { return board_; }
   Bulletins& bulletins() { return bulletins_; }
 
   /// Takes in the ranks' requests, and checks the deadline.
@@ -39,10 +40,6 @@ class GatherService {
   /// As in Rendezvous.
   void excuse(Duration pause) { put_off(deadline_, pause); }
 
-  /// Before the ranks get a signal to end, so that no Job that leaves for it counts as finished.
-  void tell_to_end() { board_.tell_to_end(); }
-
-  void allow_errors(std::optional<Duration> until) { board_.allow_errors(until); }
   /// Whether the last job of a rank here has failed.
   bool has_halted() const { return !have_halted_.empty(); }
 

@@ -46,13 +46,12 @@ std::optional<Meeting> take_meeting(const Launch& launch, const Settings& settin
                                    launch.seat->node == 0 ? std::optional(timeout) : std::nullopt),
                   *token, launch.seat->run};
   if (!meeting.endpoint.is_local()) meeting.detours = Detours(settings.interface);
-  const int launchers = launch.layout.nodes() + launch.restarts.spare_nodes;
   if (launch.restarts.max_restarts > 0 &&
-      ntohs(meeting.endpoint.address.port()) + launchers - 1 > UINT16_MAX) {
+      ntohs(meeting.endpoint.address.port()) + launch.launchers() - 1 > UINT16_MAX) {
     reject(
         "--rendezvous: the {} launchers listen on a port each, from this one "
         "up, which would pass 65535",
-        launchers);
+        launch.launchers());
   }
   return meeting;
 }
@@ -61,23 +60,17 @@ std::optional<Meeting> take_meeting(const Launch& launch, const Settings& settin
 void check_descriptors(const Launch& launch) {
   constexpr int kForOtherUses = 16;
   if (!launch.seat) return;
-  const int launchers = launch.layout.nodes() + launch.restarts.spare_nodes;
-  const int connections = launch.restarts.max_restarts > 0 ? 2 * launchers
-                          : launch.seat->node == 0         ? launchers
+  const int connections = launch.restarts.max_restarts > 0 ? 2 * launch.launchers()
+                          : launch.seat->node == 0         ? launch.launchers()
                                                            : 1;
   if (std::cmp_less_equal(connections + kForOtherUses, soft_limit(RLIMIT_NOFILE))) return;
   throw Error(Code::startup, fmt::format("this launcher needs {} descriptors to meet the others{}",
                                          connections + kForOtherUses, limit_hint(EMFILE)));
 }
 
-std::unique_ptr<Rendezvous> open_rendezvous(const Launch& launch,
+std::unique_ptr<Rendezvous> open_rendezvous(const Party& party,
                                             const std::optional<Meeting>& meeting,
-                                            const Settings& settings, EventLoop& loop) {
-  const Party party{.node = meeting ? launch.seat->node : 0,
-                    .nodes = meeting ? launch.layout.nodes() : 1,
-                    .layout = launch.describe(),
-                    .timeout = settings.startup_timeout,
-                    .silence = settings.silence};
+                                            EventLoop& loop) {
   if (party.node == 0) return std::make_unique<Host>(party, meeting, loop);
   return std::make_unique<Guest>(party, *meeting, loop);
 }
@@ -143,7 +136,7 @@ int run_job(const Launch& launch) {
       return run_with_restarts(launch, settings, spawner, meeting, loop, signals);
     }
     const Time since = clock_now();
-    const auto rendezvous = open_rendezvous(launch, meeting, settings, loop);
+    const auto rendezvous = open_rendezvous(party_of(launch, settings), meeting, loop);
     return Supervisor(launch, settings, spawner, *rendezvous).run(loop, signals, since);
   });
 }

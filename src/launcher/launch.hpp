@@ -35,8 +35,12 @@ struct Launch {
   /// What must be equal on all launchers of a run.
   std::string describe() const;
   /// The ranks on this machine are first_rank() up to, but not including, end_rank().
-  int first_rank() const { return seat ? layout.first_rank(seat->node) : 0; }
+  int first_rank() const { return layout.first_rank(own_node()); }
   int end_rank() const { return layout.first_rank(seat ? seat->node + 1 : layout.nodes()); }
+  int own_ranks() const { return end_rank() - first_rank(); }
+  /// The first one here.
+  int own_node() const { return seat ? seat->node : 0; }
+  int launchers() const { return layout.nodes() + restarts.spare_nodes; }
 };
 
 /// Throws Error unless the nodes, spares and restarts fit together.

@@ -7,25 +7,15 @@
 #include "settings/units.hpp"
 
 namespace landfall {
-namespace {
 
-std::vector<int> parse_counts(std::string_view text) {
-  std::vector<int> counts;
+JobLayout::JobLayout(std::optional<int> nodes, std::string_view ranks_per_node) {
   try {
-    for (const std::string_view count : split(text, ',')) {
-      counts.push_back(static_cast<int>(parse_count(count, 1, kMaxRanksPerNode)));
-    }
+    for (const std::string_view count : split(ranks_per_node, ','))
+      node_sizes_.push_back(static_cast<int>(parse_count(count, 1, kMaxRanksPerNode)));
   } catch (const Error& error) {
     reject("--ranks-per-node: {}", error.what());
   }
-  return counts;
-}
-
-}  // namespace
-
-JobLayout::JobLayout(std::optional<int> nodes, std::string_view ranks_per_node) {
-  std::vector<int> counts = parse_counts(ranks_per_node);
-  const int listed = static_cast<int>(counts.size());
+  const int listed = static_cast<int>(node_sizes_.size());
   const int wanted = nodes.value_or(listed);
   if (wanted < 1 || wanted > kMaxNodes) {
     reject("--nodes: a job has 1 to {} nodes, not {}", kMaxNodes, wanted);
@@ -33,8 +23,8 @@ JobLayout::JobLayout(std::optional<int> nodes, std::string_view ranks_per_node) 
   if (listed > 1 && listed != wanted) {
     reject("--ranks-per-node lists {} nodes, but --nodes is {}", listed, wanted);
   }
-  counts.resize(wanted, counts.front());
-  for (const int count : counts) first_ranks_.push_back(ranks() + count);
+  node_sizes_.resize(wanted, node_sizes_.front());
+  for (const int count : node_sizes_) first_ranks_.push_back(ranks() + count);
   if (ranks() > kMaxRanks) reject("a job has at most {} ranks, not {}", kMaxRanks, ranks());
 }
 
@@ -43,10 +33,9 @@ int JobLayout::node_of(int rank) const {
 }
 
 std::string JobLayout::ranks_per_node() const {
-  std::vector<int> counts(nodes());
-  for (int node = 0; node < nodes(); ++node) counts[node] = first_rank(node + 1) - first_rank(node);
-  if (std::ranges::count(counts, counts.front()) == nodes()) counts.resize(1);
-  return fmt::format("{}", fmt::join(counts, ","));
+  const bool are_equal = std::ranges::count(node_sizes_, node_sizes_.front()) == nodes();
+  return are_equal ? std::to_string(node_sizes_.front())
+                   : fmt::to_string(fmt::join(node_sizes_, ","));
 }
 
 std::string JobLayout::describe() const {

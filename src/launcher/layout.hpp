@@ -21,6 +21,7 @@ class JobLayout {
   int first_rank(int node) const { return first_ranks_.at(node); }
   int node_of(int rank) const;
 
+  const std::vector<int>& node_sizes() const { return node_sizes_; }
   /// As the constructor takes it.
   std::string ranks_per_node() const;
   /// What launchers compare: their version, and the options in the same words for equal layouts.
@@ -29,6 +30,7 @@ class JobLayout {
   std::string name_rank(int rank) const;
 
  private:
+  std::vector<int> node_sizes_;
   std::vector<int> first_ranks_{0};
 };
 

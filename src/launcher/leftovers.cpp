@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
@@ -28,12 +29,6 @@ std::string list_names(const std::vector<Process>& processes) {
 }
 
 }  // namespace
-
-std::vector<Process> find_writers(const ProcessTable& table) {
-  std::vector<Process> found = table.family(::getpid());
-  std::erase_if(found, [](const Process& each) { return each.name != disk::kWriterName; });
-  return found;
-}
 
 Leftovers::Leftovers(Time now, Duration grace, bool awaits_helpers, std::set<pid_t> killed)
     : grace_(grace),
@@ -78,7 +73,10 @@ Duration Leftovers::wait_or_terminate(Time now) {
   const ProcessTable table;
   const std::vector<Process> helpers = find_helpers(table, killed_);
   const bool has_work = awaits_helpers_ && !helpers.empty();
-  if (now < end_of_grace_ && (has_work || !find_writers(table).empty())) {
+  // They write the last checkpoint to --checkpoint-dir once the ranks are gone.
+  const auto writers =
+      std::ranges::count(table.family(::getpid()), disk::kWriterName, &Process::name);
+  if (now < end_of_grace_ && (has_work || writers > 0)) {
     if (has_work && !std::exchange(has_told_of_wait_, true)) {
       log_without_waiting(
           format_log_line("waiting up to {} (--grace) for what the ranks have left running: {}",

@@ -47,7 +47,4 @@ class Leftovers {
   Time give_up_at_ = kNever;  ///< On those that SIGKILL does not end.
 };
 
-/// They write the last checkpoint to --checkpoint-dir once the ranks are gone.
-std::vector<Process> find_writers(const ProcessTable& table);
-
 }  // namespace landfall

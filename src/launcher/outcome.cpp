@@ -61,8 +61,6 @@ void Outcome::note_job_end(int rank, RunEnd end) {
   was_a_job_cut_short_ |= end == RunEnd::cut_short;
 }
 
-void Outcome::note_repeat() { is_repeat_ |= !failed(); }
-
 void Outcome::note_last_vote(int rank) {
   if (count_jobs(rank) == 1) voting_.insert(rank);
 }
@@ -205,12 +203,13 @@ void Outcome::note_interrupt(int signal) {
 }
 
 void Outcome::note_told_to_end(int rank) {
-  const bool is_done = has_left(rank) && is_in_mpi(rank) == has_left_within_mpi(rank);
+  const bool is_done =
+      have_left_.contains(rank) && is_in_mpi(rank) == left_within_mpi_.contains(rank);
   if (!is_done && !leaving_.contains(rank)) told_to_end_.insert(rank);
 }
 
-void Outcome::note_end_of_ranks(int ranks) {
-  if (!failed() && end(ranks) == RunEnd::cut_short)
+void Outcome::note_end_of_ranks() {
+  if (!failed() && end() == RunEnd::cut_short)
     note_error("the ranks were told to end before they had finished");
   programs_.look();
   if (const std::optional<int> rank = programs_.find_hidden_failure()) {
@@ -219,18 +218,18 @@ void Outcome::note_end_of_ranks(int ranks) {
   }
 }
 
-RunEnd Outcome::end(int ranks, bool is_on_trial) const {
+RunEnd Outcome::end(bool is_on_trial) const {
   if (is_repeat_) return RunEnd::finished;
   const bool is_marked = programs_.has_a_job_stopped();
   // One that has died after its last vote counts as having left. If that vote has failed, the
   // other ranks say so, here or to their own launchers.
   const auto others = std::ranges::count_if(courses_, [&](const auto& each) {
-    return voting_.contains(each.first) || (!has_left(each.first) && has_served(each.first));
+    return voting_.contains(each.first) ||
+           (!have_left_.contains(each.first) && has_served(each.first));
   });
-  const bool have_left = all_ranks_have_left(ranks - static_cast<int>(others));
   const auto is_later = [&](int rank) { return is_in_later_mpi(rank); };
   // A shutdown signals the ranks too, which may have stopped before the launcher could tell them.
-  return judge_end({.have_left = have_left,
+  return judge_end({.have_left = have_all_left_but(static_cast<int>(others)),
                     .is_marked_unfinished = is_marked,
                     .was_told_to_end = was_a_job_cut_short_ || !told_to_end_.empty() ||
                                        (is_marked && interrupt_ != 0),
@@ -253,16 +252,13 @@ std::optional<bool> Outcome::ask_whether_finished(int rank, pid_t program) {
 
 void Outcome::note_straggler(int rank) {
   note_error(layout_.name_rank(rank) + " did not exit");
-  const auto place = std::ranges::lower_bound(stragglers_, rank);
-  if (place == stragglers_.end() || *place != rank) stragglers_.insert(place, rank);
+  stragglers_.insert(rank);
 }
 
 std::string Outcome::summary() const {
-  std::string line = "job failed: " + cause_;
-  if (!stragglers_.empty()) {
-    line += fmt::format("; the launcher had to end {}", name_all("rank", stragglers_));
-  }
-  return line;
+  if (stragglers_.empty()) return "job failed: " + cause_;
+  return fmt::format("job failed: {}; the launcher had to end {}", cause_,
+                     name_all("rank", {stragglers_.begin(), stragglers_.end()}));
 }
 
 std::string Outcome::describe_exit(int rank, int status) const {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "checkpoint/run_end.hpp"
-#include "launcher/layout.hpp"
+#include "launcher/launch.hpp"
 #include "launcher/programs.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 
@@ -21,7 +21,7 @@ class Outcome {
   /// own.
   enum class Witness { bootstrap, job };
 
-  explicit Outcome(const JobLayout& layout) : layout_(layout) {}
+  explicit Outcome(const Launch& launch) : layout_(launch.layout), ranks_(launch.own_ranks()) {}
 
   void note_start(int rank) { courses_[rank] = {}; }
   void note_gather(int rank);
@@ -31,7 +31,7 @@ class Outcome {
   /// All ranks of its Job have called leave, and agree on `end`.
   void note_job_end(int rank, RunEnd end);
   /// This line has finished its job before, so nothing that the ranks do from now on is a failure.
-  void note_repeat();
+  void note_repeat() { is_repeat_ |= !failed(); }
   void note_last_vote(int rank);
   /// The rank's job has failed.
   void note_halt(int rank) { voting_.erase(rank); }
@@ -81,26 +81,23 @@ class Outcome {
   /// The launcher had to end a rank.
   void note_straggler(int rank);
   /// All ranks here are gone. A run that was cut short fails, even if they exited with 0.
-  void note_end_of_ranks(int ranks);
+  void note_end_of_ranks();
 
-  /// How the run has ended for this many ranks. `is_on_trial` is as in EndFacts.
-  RunEnd end(int ranks, bool is_on_trial = false) const;
+  /// How the run has ended here. `is_on_trial` is as in EndFacts.
+  RunEnd end(bool is_on_trial = false) const;
   /// Whether every Job of the rank's last `program` has run to its end, and it has exited with 0.
   /// If none has formed since the last question, MPI_Finalize counts unless a failure is known.
   std::optional<bool> ask_whether_finished(int rank, pid_t program);
   /// Whether a rank waits in leave for the disk, and so makes no step.
   bool is_a_rank_leaving() const { return !leaving_.empty(); }
-  /// Whether the rank has left a Job since MPI_Init, and has yet to finalize.
-  bool has_left_within_mpi(int rank) const { return left_within_mpi_.contains(rank); }
 
   /// Whether a rank has died of SIGINT or SIGTERM, which somebody must have sent.
   bool a_rank_was_interrupted() const { return a_rank_was_interrupted_; }
-  /// Whether this many ranks have left their last job in good order, however they then exited.
-  bool all_ranks_have_left(int ranks) const { return std::ssize(have_left_) == ranks; }
+  /// Whether all other ranks here have left their last job in good order, however they then exited.
+  bool have_all_left_but(int ranks) const { return std::ssize(have_left_) == ranks_ - ranks; }
   /// Whether a Job has left in good order, but after a signal to end.
   bool was_a_job_cut_short() const { return was_a_job_cut_short_; }
   bool is_repeat() const { return is_repeat_; }
-  bool has_bad_exit() const { return has_bad_exit_; }
   /// Where the failure seems to have begun, or -1.
   int blamed_node() const { return blamed_node_; }
   /// The node whose lack of memory seems to have made the ranks here give up, or -1.
@@ -111,16 +108,11 @@ class Outcome {
   /// Whether any rank here ever has.
   bool has_joined_a_job() const;
   bool is_in_a_job(int rank) const { return count_jobs(rank) > 0; }
-  bool has_left(int rank) const { return have_left_.contains(rank); }
   /// Whether it has yet to finalize MPI, and only the launcher can end it there.
   bool is_in_mpi(int rank) const {
     return in_mpi_.contains(rank) && !end_themselves_.contains(rank);
   }
-  /// Whether that is in such a later program, which has formed no Job.
-  bool is_in_later_mpi(int rank) const {
-    return in_later_mpi_.contains(rank) || (in_mpi_.contains(rank) && has_served(rank));
-  }
-  /// The same, or in a program that has left the rank out of its Job.
+  /// Whether that is in a later program, or in one that has left the rank out of its Job.
   bool is_in_mpi_beside_jobs(int rank) const;
   /// Whether a rank here has seen its job fail. The others then do at about the same time.
   bool has_report() const { return !have_reported_.empty(); }
@@ -154,10 +146,15 @@ class Outcome {
 
   /// Whether the rank was outside the last partial job, which has left, and has finalized its MPI.
   bool has_served(int rank) const;
+  /// Whether it is in a later program's MPI, which has formed no Job.
+  bool is_in_later_mpi(int rank) const {
+    return in_later_mpi_.contains(rank) || (in_mpi_.contains(rank) && has_served(rank));
+  }
   Tally tally(int rank, Witness witness) const;
   int count_jobs(int rank) const;
 
   const JobLayout& layout_;
+  int ranks_;
   std::string cause_;
   int exit_status_ = 1;
   int at_fault_ = -1;
@@ -188,11 +185,11 @@ class Outcome {
   PartialJob announced_job_;
   std::set<int> in_mpi_;
   std::set<int> in_later_mpi_;
-  std::set<int> left_within_mpi_;
+  std::set<int> left_within_mpi_;  ///< They have left a Job, and have yet to finalize.
   std::set<int> end_themselves_;
   std::set<int> aborting_;
   std::map<std::pair<int, Witness>, Tally> tallies_;  ///< By rank.
-  std::vector<int> stragglers_;
+  std::set<int> stragglers_;
 };
 
 }  // namespace landfall

@@ -58,7 +58,7 @@ Supervisor::Supervisor(const Launch& launch, const Settings& settings, const Spa
       spawner_(spawner),
       rendezvous_(rendezvous),
       checkpoints_(checkpoints),
-      outcome_(launch.layout),
+      outcome_(launch),
       gather_(launch, settings.startup_timeout, rendezvous, outcome_, checkpoints),
       advanced_at_(clock_now()) {
   sockets_.add(gather_.fd());
@@ -163,7 +163,7 @@ void Supervisor::talk(Time now) {
   if (now >= next_mpi_look_) look_for_stopped_mpi(now);
   if (now >= next_machine_look_) look_for_lost_mpi(now);
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
-  if (ranks_are_gone()) outcome_.note_end_of_ranks(launch_.end_rank() - launch_.first_rank());
+  if (ranks_are_gone()) outcome_.note_end_of_ranks();
   const bool is_unsynced = ranks_are_gone() && !outcome_.failed() && awaits_sync();
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
@@ -186,7 +186,7 @@ bool Supervisor::awaits_last_output(Time now) {
   if (state == OutputReceipt::State::written) return false;
   if (state == OutputReceipt::State::lost || (leftovers_ && now >= end_of_grace_)) {
     outcome_.note_error(fmt::format("the last output of node {} has not reached `landfall run`",
-                                    launch_.layout.node_of(launch_.first_rank())));
+                                    launch_.own_node()));
     return false;
   }
   if (last_output_.fd() >= 0) sockets_.add(last_output_.fd());
@@ -311,7 +311,7 @@ void Supervisor::kill_needless_ranks(Time now) {
 
 void Supervisor::fail_to_start(const Error& error) {
   const std::string place = launch_.seat ? " on " + name_all("node", {launch_.seat->node}) : "";
-  outcome_.blame(launch_.layout.node_of(launch_.first_rank()));
+  outcome_.blame(launch_.own_node());
   if (error.code() == Code::invalid_argument) outcome_.note_bad_program();
   fail(error.what() + place);
 }
@@ -321,7 +321,8 @@ void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
   if (signal.number == SIGCHLD) return;
   if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return pass_on(signal);
 
-  gather_.tell_to_end();
+  // First, so that no Job that leaves for the signal counts as finished.
+  gather_.board().tell_to_end();
   outcome_.note_interrupt(signal.number);
   gather_.advance(now);  // Ranks may have left by now.
   for (const auto& [pid, rank] : running_) outcome_.note_told_to_end(rank.number);
@@ -519,7 +520,7 @@ void Supervisor::end_stragglers(Time now) {
         stopped || kills_ranks_ || (rank.told_to_end && now >= *rank.told_to_end + kTermToKill);
     if (rank.told_to_end && !kill) continue;
     rank.told_to_end = rank.told_to_end.value_or(now);
-    gather_.tell_to_end();
+    gather_.board().tell_to_end();
     for (const pid_t each : find_program(pid, rank, table)) {
       ::kill(each, kill ? SIGKILL : SIGTERM);
       if (kill) killed_.insert(each);

@@ -49,17 +49,8 @@ class Supervisor {
   bool kill_at_once(Time now, bool with_helpers);
   /// The launcher itself has stopped the ranks, which is then no fault of theirs.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
-  /// Whether a program has left its job with results that no later attempt or run could make again.
-  bool holds_only_results() const {
-    return settings_.checkpoint_dir.empty() && gather_.has_live_program();
-  }
-  bool have_ranks_left() const {
-    return !running_.empty() &&
-           outcome_.all_ranks_have_left(launch_.end_rank() - launch_.first_rank());
-  }
+  bool have_ranks_left() const { return !running_.empty() && outcome_.have_all_left_but(0); }
   const Settings& settings() const { return settings_; }
-  /// As in AnswerBoard.
-  void allow_errors(std::optional<Duration> until) { gather_.allow_errors(until); }
   /// Also if the ranks compute, and have yet to get their error.
   bool has_job_failed() const { return outcome_.failed() || gather_.has_halted(); }
 
@@ -71,7 +62,7 @@ class Supervisor {
   bool is_output_held_up();
   bool has_started_ranks() const { return started_; }
   Outcome& outcome() { return outcome_; }
-  Bulletins& bulletins() { return gather_.bulletins(); }
+  GatherService& gather() { return gather_; }
 
  private:
   struct Rank {

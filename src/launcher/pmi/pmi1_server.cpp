@@ -77,9 +77,9 @@ bool Pmi1Server::obey(Client& client, std::string_view line) {
     };
     if (command == "finalized" && job_.is_local(client.rank) &&
         std::ranges::any_of(clients_, is_that_rank))
-      job_.note_finalize(client.rank);
+      job_.tell(kMpiFinalizeRequest, client.rank);
     if (command != "initack" || !job_.is_local(client.rank)) return false;
-    job_.note_init(client.rank);
+    job_.tell(kMpiInitRequest, client.rank);
     client.say(fmt::format("initack\ncmd=set size={}\ncmd=set rank={}\ncmd=set debug=0",
                            job_.ranks(), client.rank));
   } else if (command == "init") {
@@ -104,7 +104,7 @@ bool Pmi1Server::obey(Client& client, std::string_view line) {
   } else if (command == "barrier_in") {
     enter_barrier();
   } else if (command == "finalize") {
-    job_.note_finalize(client.rank);
+    job_.tell(kMpiFinalizeRequest, client.rank);
     client.say("finalize_ack");
     return false;
   } else if (command == "abort") {

@@ -13,7 +13,6 @@
 #include "base/fd.hpp"
 #include "base/machine.hpp"
 #include "launcher/pmi/own_user.hpp"
-#include "launcher/pmi/requests.hpp"
 
 namespace landfall {
 namespace {
@@ -120,13 +119,13 @@ void register_job(const std::string& folder) {
 
 pmix_status_t on_init(const pmix_proc_t* process, void* /*object*/, pmix_op_cbfunc_t /*done*/,
                       void* /*context*/) {
-  served->note_init(static_cast<int>(process->rank));
+  served->tell(kMpiInitRequest, static_cast<int>(process->rank));
   return PMIX_OPERATION_SUCCEEDED;
 }
 
 pmix_status_t on_finalize(const pmix_proc_t* process, void* /*object*/, pmix_op_cbfunc_t /*done*/,
                           void* /*context*/) {
-  served->note_finalize(static_cast<int>(process->rank));
+  served->tell(kMpiFinalizeRequest, static_cast<int>(process->rank));
   return PMIX_OPERATION_SUCCEEDED;
 }
 

@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 
 #include "bootstrap/packet.hpp"
-#include "launcher/pmi/requests.hpp"
 
 namespace landfall {
 
@@ -13,10 +12,6 @@ ServedJob::ServedJob(LauncherLink link, std::string name, const std::vector<int>
     : socket_(link.socket), board_(link.board), name_(std::move(name)), node_(node) {
   for (const int size : node_sizes) first_ranks_.push_back(ranks() + size);
 }
-
-void ServedJob::note_init(int rank) const { tell(kMpiInitRequest, rank); }
-
-void ServedJob::note_finalize(int rank) const { tell(kMpiFinalizeRequest, rank); }
 
 void ServedJob::note_abort(int rank, int code) const {
   const int status = code != 0 && code % 256 == 0 ? 1 : static_cast<std::uint8_t>(code);

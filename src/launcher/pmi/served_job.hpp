@@ -7,6 +7,7 @@
 #include "bootstrap/answer_board.hpp"
 #include "bootstrap/fields.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "launcher/pmi/requests.hpp"
 
 namespace landfall {
 
@@ -27,8 +28,7 @@ class ServedJob {
   }
 
   // Each of these comes before the rank's answer, so that the launcher has it when the rank exits.
-  void note_init(int rank) const;
-  void note_finalize(int rank) const;
+  void tell(const char* kind, int rank, Fields fields = {}, int attached = -1) const;
   /// The rank must get no answer, or MPICH 4 returns from MPI_Abort. The launcher kills it.
   void note_abort(int rank, int code) const;
   void fail(const std::string& cause) const;
@@ -38,8 +38,6 @@ class ServedJob {
   std::optional<Fields> fence(std::string_view data) const;
 
  private:
-  void tell(const char* kind, int rank, Fields fields = {}, int attached = -1) const;
-
   int socket_;
   AnswerBoard board_;
   std::string name_;

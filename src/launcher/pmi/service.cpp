@@ -20,15 +20,6 @@
 namespace landfall {
 namespace {
 
-/// To MPI, all ranks of a launcher are one node.
-std::vector<int> ranks_by_launcher(const Launch& launch) {
-  if (!launch.seat) return {launch.layout.ranks()};
-  std::vector<int> counts(launch.layout.nodes());
-  for (int node = 0; node < launch.layout.nodes(); ++node)
-    counts[node] = launch.layout.first_rank(node + 1) - launch.layout.first_rank(node);
-  return counts;
-}
-
 std::string find_part(const char* name) {
   return std::filesystem::read_symlink("/proc/self/exe")
       .replace_filename(fmt::format(LANDFALL_BIN_TO_LIB "/landfall/{}", name))
@@ -89,8 +80,7 @@ PmiService::~PmiService() {
 
 Variables PmiService::variables_of(int rank) const {
   const std::string uri = fmt::format("{}.0;tcp4://127.0.0.1:{}", kPmixServerName, pmix_.port);
-  const bool is_crowded =
-      launch_.end_rank() - launch_.first_rank() > CpuSet::of_this_thread().count();
+  const bool is_crowded = launch_.own_ranks() > CpuSet::of_this_thread().count();
   return {
       // MPICH and its kin.
       {"PMI_PORT", fmt::format("127.0.0.1:{}", pmi1_.port)},
@@ -128,13 +118,15 @@ void PmiService::advance() {
 }
 
 void PmiService::start_server() {
+  // To MPI, all ranks of a launcher are one node.
+  const auto sizes = launch_.seat ? launch_.layout.node_sizes() : std::vector{launch_.own_ranks()};
   std::vector<std::string> words = {find_part("landfall-pmi"),
                                     describe_link(link_.socket, link_.board),
                                     std::to_string(pmix_.socket.get()),
                                     std::to_string(pmi1_.socket.get()),
                                     job_name_,
-                                    fmt::to_string(fmt::join(ranks_by_launcher(launch_), ",")),
-                                    std::to_string(launch_.seat ? launch_.seat->node : 0)};
+                                    fmt::to_string(fmt::join(sizes, ",")),
+                                    std::to_string(launch_.own_node())};
   // Other users can read arguments, and could take the folder's name first.
   std::vector<std::string> variables = {fmt::format("{}={}", kMpiFolderVariable, folder_)};
   for (char** entry = environ; *entry != nullptr; ++entry) {

@@ -98,7 +98,7 @@ void Hub::receive(int node, const Fields& fields, Time now) {
   } else if (is_message(fields, message::kPart, 2)) {
     add_part(node, fields[1], kNever);
   } else if (is_message(fields, message::kClosed, 1) || is_message(fields, message::kClosed, 2)) {
-    pass_on_closing(fields);
+    close(fields);
   } else if (is_message(fields, message::kFailed, 1)) {
     fail(fields[1]);
   } else if (is_message(fields, message::kPartialJob, 3)) {
@@ -129,7 +129,7 @@ void Hub::add_part(int node, const std::string& bytes, Time deadline) {
 void Hub::lose(int node, const std::string& reason) {
   if (started_) {
     miss(node);
-    close(fmt::format("lost node {}: {}", node, reason));
+    close({message::kClosed, fmt::format("lost node {}: {}", node, reason)});
   } else {
     members_.erase(node);  // It may come back.
   }
@@ -149,8 +149,8 @@ void Hub::check_deadline(Time now) {
     fail(describe_lateness(name_missing(members_) + " did not join", party_.timeout) +
          (outsider_.empty() ? "" : "; " + outsider_));
   } else {
-    close(describe_lateness("the ranks of " + name_missing(parts_) + " did not join",
-                            party_.timeout));
+    const std::string what = "the ranks of " + name_missing(parts_) + " did not join";
+    close({message::kClosed, describe_lateness(what, party_.timeout)});
   }
 }
 
@@ -166,9 +166,7 @@ Time Hub::deadline() const {
   return earliest;
 }
 
-void Hub::close(const std::string& reason) { pass_on_closing({message::kClosed, reason}); }
-
-void Hub::pass_on_closing(const Fields& fields) {
+void Hub::close(const Fields& fields) {
   gather_deadline_ = kNever;
   if (!std::exchange(closed_, true)) broadcasts_.push_back(fields);
 }

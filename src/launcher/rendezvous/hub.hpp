@@ -49,8 +49,7 @@ class Hub {
   bool forming() const { return !started_ && !failed_; }
   void start_if_complete();
   void add_part(int node, const std::string& bytes, Time deadline);
-  void close(const std::string& reason);
-  void pass_on_closing(const Fields& fields);
+  void close(const Fields& fields);
   void fail(const std::string& reason);
   /// Names the nodes that are not keys of `present`.
   std::string name_missing(const auto& present) const;

@@ -8,6 +8,8 @@
 
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
+#include "launcher/launch.hpp"
+#include "settings/settings.hpp"
 
 namespace landfall {
 
@@ -61,11 +63,12 @@ inline bool is_message(const Fields& fields, std::string_view kind, std::size_t 
   return fields.size() == arguments + 1 && fields.front() == kind;
 }
 
-/// Tells this launcher from another with its node rank.
-inline std::string draw_ticket() {
+/// Never 0. It tells this launcher from another with its node rank.
+inline std::uint64_t draw_number() {
   std::random_device source;
-  return std::to_string(std::uniform_int_distribution<std::uint64_t>()(source));
+  return std::uniform_int_distribution<std::uint64_t>(1)(source);
 }
+inline std::string draw_ticket() { return std::to_string(draw_number()); }
 
 /// How long others wait beyond a deadline for node 0, whose error names who is missing.
 inline constexpr Duration kHostAllowance = std::chrono::seconds(2);
@@ -92,6 +95,14 @@ struct Party {
   /// How long a gather waits for that. Its ranks are due their error within 5/3 of the silence.
   Duration longest_gap() const { return silence / 2 * 3; }
 };
+
+inline Party party_of(const Launch& launch, const Settings& settings) {
+  return {.node = launch.own_node(),
+          .nodes = launch.seat ? launch.launchers() : 1,
+          .layout = launch.describe(),
+          .timeout = settings.startup_timeout,
+          .silence = settings.silence};
+}
 
 /// Why another launcher, which has this layout, is refused.
 std::string describe_disagreement(std::string_view node, std::string_view layout, const Party& own);

@@ -53,19 +53,9 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
         });
   }
 
-  TlsConnection call(const tcp::endpoint& target, std::uint64_t seeks) {
-    const auto secured = make_socket();
-    secured->seeks = seeks;
-    secured->call({target});
-    return TlsConnection(secured);
-  }
-
-  TlsConnection call(const TcpEndpoint& target) {
-    const auto secured = make_socket();
-    awaits_name_ = secured;
-    if (!last_found_.empty()) secured->call_after(kTurnOfALookUp, last_found_);
-    look_up(target);
-    return TlsConnection(secured);
+  std::shared_ptr<TlsConnection::Socket> make_socket() {
+    return std::make_shared<TlsConnection::Socket>(tcp::socket(resolver_.get_executor()), tls,
+                                                   gate);
   }
 
   /// A look-up may take longer than a call is given, so it goes on for the next.
@@ -84,13 +74,9 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
   std::list<tcp::acceptor> acceptors;
   std::size_t most_strangers = 0;
   std::deque<TlsConnection> arrivals;
+  std::weak_ptr<TlsConnection::Socket> awaits_name;
 
  private:
-  std::shared_ptr<TlsConnection::Socket> make_socket() {
-    return std::make_shared<TlsConnection::Socket>(tcp::socket(resolver_.get_executor()), tls,
-                                                   gate);
-  }
-
   void on_looked_up(const std::error_code& error, const tcp::resolver::results_type& found) {
     is_looking_up_ = false;
     // A name server that cannot be reached has not said that the name is gone.
@@ -101,7 +87,7 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
       for (const IpAddress& each : in_calling_order(addresses))
         last_found_.push_back(to_asio({each, htons(found.begin()->endpoint().port())}));
     }
-    const auto secured = awaits_name_.lock();
+    const auto secured = awaits_name.lock();
     if (!secured || secured->has_called()) return;
     last_found_.empty() ? secured->end(error) : secured->call(last_found_);
   }
@@ -121,7 +107,6 @@ class Switchboard::State : public std::enable_shared_from_this<State> {
 
   tcp::resolver resolver_;
   bool is_looking_up_ = false;
-  std::weak_ptr<TlsConnection::Socket> awaits_name_;
   std::vector<tcp::endpoint> last_found_;
 };
 
@@ -131,10 +116,19 @@ Switchboard::Switchboard(EventLoop& loop, std::string_view token, Badge own)
 Switchboard::~Switchboard() { stop_listening(); }
 
 TlsConnection Switchboard::call(const SocketAddress& address, std::uint64_t seeks) {
-  return state_->call(to_asio(address), seeks);
+  const auto secured = state_->make_socket();
+  secured->seeks = seeks;
+  secured->call({to_asio(address)});
+  return TlsConnection(secured);
 }
 
-TlsConnection Switchboard::call(const TcpEndpoint& endpoint) { return state_->call(endpoint); }
+TlsConnection Switchboard::call(const TcpEndpoint& endpoint) {
+  const auto secured = state_->make_socket();
+  state_->awaits_name = secured;
+  const std::vector<tcp::endpoint>& last_found = state_->look_up(endpoint);
+  if (!last_found.empty()) secured->call_after(kTurnOfALookUp, last_found);
+  return TlsConnection(secured);
+}
 
 std::set<IpAddress> Switchboard::look_up(const TcpEndpoint& endpoint) {
   std::set<IpAddress> addresses;

@@ -11,10 +11,6 @@ namespace {
 /// Two launchers lose each other at most a heartbeat apart.
 constexpr Duration kHeartbeatSkew = std::chrono::seconds(1);
 
-bool has_ranks(const Status& status) {
-  return status.phase == LauncherPhase::running || status.phase == LauncherPhase::ending;
-}
-
 }  // namespace
 
 void AttemptAgreement::watch_fence() {
@@ -70,7 +66,7 @@ std::uint32_t AttemptAgreement::find_oldest_ranks() const {
     const auto may_have_ranks = [&](const auto& each) {
       const Peer& peer = each.second;
       const bool had_ranks = peer.status.run == self_.run && peer.status.history.ballot == ballot &&
-                             has_ranks(peer.status);
+                             peer.status.has_ranks();
       if (peer.is_present) return had_ranks;
       // One that a twin has displaced has no status any more, but is not proved dead.
       const auto holder = holders_.find(each.first.incarnation);

@@ -124,8 +124,7 @@ bool AttemptAgreement::may_yet_be_excused() {
     const Status& peer = heard.status;
     own.is_excused |= peer.history.tag == own.tag && peer.history.is_excused;
     if (heard.is_present) {
-      others_may_know |= peer.history.tag != own.tag || peer.phase == LauncherPhase::running ||
-                         peer.phase == LauncherPhase::ending;
+      others_may_know |= peer.history.tag != own.tag || peer.has_ranks();
       continue;
     }
     // The word of node 0 may never come, and no Job can have formed without the ranks here.

@@ -194,10 +194,7 @@ void AttemptAgreement::heed_ending(const Status& peer, bool knew_it) {
   }
   if (!has_outcome(peer.phase)) return;
   job_has_failed_ = peer.phase == LauncherPhase::failed;
-  if (job_has_failed_ &&
-      (self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending)) {
-    return note_failure(peer.cause);
-  }
+  if (job_has_failed_ && self_.has_ranks()) return note_failure(peer.cause);
   self_.ballot = std::max(self_.ballot, peer.ballot);
   end(peer.phase, peer.cause);
 }

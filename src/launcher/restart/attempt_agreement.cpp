@@ -125,18 +125,16 @@ void AttemptAgreement::note_dead(const LauncherId& id) {
 
 void AttemptAgreement::note_interrupt(const std::string& cause) {
   if (is_final(self_.phase)) return note_shutdown();
-  const bool has_ranks =
-      self_.phase == LauncherPhase::running || self_.phase == LauncherPhase::ending;
   const bool has_returned = knows_of_a_run() && self_.phase == LauncherPhase::idle;
   const bool is_spare = self_.history.ballot != 0 ? self_.history.ballot < self_.newest_ballot
                                                   : self_.launcher >= rules_.places || has_returned;
-  if (is_spare && !has_ranks) {
+  if (is_spare && !self_.has_ranks()) {
     // An heir may have the only copy of a piece.
     const bool hands_on = !self_.inherited_histories.empty() && !self_.is_leaving;
     return hands_on ? note_shutdown() : end(LauncherPhase::left, "");
   }
   self_.interrupted = has_news_ = true;
-  if (!has_ranks) end(LauncherPhase::failed, cause);
+  if (!self_.has_ranks()) end(LauncherPhase::failed, cause);
 }
 
 void AttemptAgreement::note_input(const InputDigest& input) {

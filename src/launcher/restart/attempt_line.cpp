@@ -21,11 +21,7 @@ bool counts_as_missing(const Fields& envelope) {
 }  // namespace
 
 AttemptLine::AttemptLine(AttemptPlan plan, int place, Duration timeout, Mesh* mesh)
-    : plan_(std::move(plan)),
-      place_(place),
-      mesh_(mesh),
-      has_sent_part_(plan_.members.size()),
-      received_(plan_.members.size()) {
+    : plan_(std::move(plan)), place_(place), mesh_(mesh), received_(plan_.members.size()) {
   const auto places = static_cast<int>(plan_.members.size());
   if (place == 0) hub_.emplace(Party{.nodes = places, .layout = "", .timeout = timeout});
 }
@@ -33,12 +29,6 @@ AttemptLine::AttemptLine(AttemptPlan plan, int place, Duration timeout, Mesh* me
 void AttemptLine::start() {
   transmit({message::kStart, ""});
   take({message::kStart, ""});
-}
-
-void AttemptLine::tell_hub(int place, const Fields& fields, Time now) {
-  hub_->receive(place, fields, now);
-  if (is_message(fields, message::kPart, 1)) has_sent_part_[place] = true;
-  if (std::ranges::count(has_sent_part_, false) == 0) has_sent_part_.flip();
 }
 
 void AttemptLine::take(Fields fields) {
@@ -55,7 +45,7 @@ void AttemptLine::deliver(const LauncherId& sender, const Fields& envelope, Time
   ++received_[place];
   Fields fields(envelope.begin() + 3, envelope.end());
   if (hub_) {
-    tell_hub(place, fields, now);
+    hub_->receive(place, fields, now);
   } else {
     take(std::move(fields));
   }
@@ -68,20 +58,20 @@ void AttemptLine::repeat_for(const LauncherId& id) {
   }
 }
 
-std::optional<int> AttemptLine::unreachable_node() const {
+std::optional<int> AttemptLine::find_place(const auto& is_lost) const {
   for (int place = 0; place < std::ssize(plan_.members); ++place) {
-    if (place != place_ && mesh_->is_unanswered(plan_.members[place].id())) return place;
+    if (place != place_ && is_lost(plan_.members[place].id())) return place;
   }
   return std::nullopt;
 }
 
+std::optional<int> AttemptLine::unreachable_node() const {
+  return find_place([&](const LauncherId& id) { return mesh_->is_unanswered(id); });
+}
+
 std::optional<int> AttemptLine::silent_node(Duration limit) const {
   const Time since = clock_now() - limit;
-  for (int place = 0; place < std::ssize(plan_.members); ++place) {
-    if (place != place_ && mesh_->is_unanswered_since(plan_.members[place].id(), since))
-      return place;
-  }
-  return std::nullopt;
+  return find_place([&](const LauncherId& id) { return mesh_->is_unanswered_since(id, since); });
 }
 
 Time AttemptLine::deadline() const {
@@ -91,8 +81,8 @@ Time AttemptLine::deadline() const {
 
 std::vector<Fields> AttemptLine::advance(Time now) {
   if (hub_ && now >= hub_->deadline()) {
-    late_place_ =
-        static_cast<int>(std::ranges::find(has_sent_part_, false) - has_sent_part_.begin());
+    late_place_ = 0;
+    while (hub_->has_part(late_place_)) ++late_place_;
     hub_->check_deadline(now);
   }
   broadcast();
@@ -105,7 +95,7 @@ void AttemptLine::excuse(Duration pause) {
 
 void AttemptLine::send(const Fields& fields) {
   if (!hub_) return transmit(fields);
-  tell_hub(0, fields, clock_now());
+  hub_->receive(0, fields, clock_now());
   broadcast();
 }
 

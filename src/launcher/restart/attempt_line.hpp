@@ -38,7 +38,8 @@ class AttemptLine final : public Rendezvous {
 
  private:
   bool talks_to(int place) const { return (place == 0) != (place_ == 0); }
-  void tell_hub(int place, const Fields& fields, Time now);
+  /// Another member for which `is_lost` holds.
+  std::optional<int> find_place(const auto& is_lost) const;
   void take(Fields fields);
   void transmit(const Fields& fields);
   void broadcast();
@@ -47,7 +48,6 @@ class AttemptLine final : public Rendezvous {
   int place_;
   Mesh* mesh_;
   std::optional<Hub> hub_;
-  std::vector<bool> has_sent_part_;  ///< By place, in the current gather.
   int late_place_ = -1;
   std::vector<Fields> own_messages_;
   std::uint64_t sent_ = 0;

@@ -25,7 +25,8 @@ void AttemptFence::advance(Time now) {
     woke_at_.reset();
   const bool is_in_doubt = woke_at_.has_value();
   // A rank that gets its error exits, which flushes its buffers.
-  supervisor_.allow_errors(is_in_doubt ? std::nullopt : std::optional(advanced_at_ + silence_));
+  supervisor_.gather().board().allow_errors(is_in_doubt ? std::nullopt
+                                                        : std::optional(advanced_at_ + silence_));
 
   const bool is_lost = agreement_.is_replaced() ||
                        (!is_closing_ && pause_leavers(gap < silence_ ? gap : Duration()));
@@ -75,8 +76,8 @@ bool AttemptFence::pause_leavers(Duration passed) {
 }
 
 bool AttemptFence::holds_only_results() const {
-  if (supervisor_.holds_only_results()) return true;
   if (!supervisor_.settings().checkpoint_dir.empty()) return false;
+  if (supervisor_.gather().has_live_program()) return true;
   return std::ranges::any_of(find_helpers(ProcessTable(), {}), [](const Process& each) {
     return each.parent != ::getpid() && is_filter(each);
   });

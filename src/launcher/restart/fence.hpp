@@ -10,8 +10,8 @@ namespace landfall {
 /// this launcher's knowledge while it is cut off or paused.
 class AttemptFence {
  public:
-  AttemptFence(const AttemptAgreement& agreement, Supervisor& supervisor, Duration silence)
-      : agreement_(agreement), supervisor_(supervisor), silence_(silence) {}
+  AttemptFence(const AttemptAgreement& agreement, Supervisor& supervisor)
+      : agreement_(agreement), supervisor_(supervisor) {}
 
   /// After the agreement's.
   void advance(Time now);
@@ -21,13 +21,14 @@ class AttemptFence {
   /// Ranks that have left get no error, and the others may have finished or may restart. So they
   /// stand still until that is known. Returns whether it has stayed unknown for too long.
   bool pause_leavers(Duration passed);
+  /// Whether a program has left its job with results that no later attempt or run could make again.
   bool holds_only_results() const;
   void stop_all();
   void resume_all(Duration passed);
 
   const AttemptAgreement& agreement_;
   Supervisor& supervisor_;
-  Duration silence_;
+  Duration silence_ = supervisor_.settings().silence;
   Duration advanced_at_ = time_since_boot();
   std::optional<Time> woke_at_;  ///< Until it is clear what the others have done meanwhile.
   std::set<pid_t> paused_;

@@ -5,10 +5,8 @@
 #include <unistd.h>
 
 #include <future>
-#include <random>
 
 #include "base/clock.hpp"
-#include "base/format.hpp"
 #include "launcher/restart/attempt_agreement.hpp"
 #include "launcher/restart/attempt_line.hpp"
 #include "launcher/restart/data_probe.hpp"
@@ -32,11 +30,6 @@ constexpr Duration kTimeToCallAgain = 5s;
 /// A pass looks at every peer, so one for each message would cost the square of their number.
 constexpr Duration kPauseForEachPeer = 80us;
 
-std::uint64_t draw_incarnation() {
-  std::random_device source;
-  return std::uniform_int_distribution<std::uint64_t>(1)(source);
-}
-
 /// A rank that has left its job still needs the other nodes until MPI_Finalize has returned.
 RankProgress progress_of(const Launch& launch, const Outcome& outcome) {
   int in_a_job = 0;
@@ -45,8 +38,7 @@ RankProgress progress_of(const Launch& launch, const Outcome& outcome) {
     in_a_job += outcome.is_in_a_job(rank) ? 1 : 0;
     is_in_mpi |= outcome.is_in_mpi(rank);
   }
-  const int ranks = launch.end_rank() - launch.first_rank();
-  if (in_a_job < ranks && !outcome.all_ranks_have_left(ranks - in_a_job))
+  if (in_a_job < launch.own_ranks() && !outcome.have_all_left_but(in_a_job))
     return RankProgress::forming;
   return in_a_job > 0 || is_in_mpi ? RankProgress::joined : RankProgress::left;
 }
@@ -68,11 +60,6 @@ Launch at_place(Launch launch, int place) {
   return launch;
 }
 
-std::optional<Legacy> open_legacy(const Launch& launch, const std::optional<Meeting>& meeting) {
-  if (!meeting || !launch.seat) return std::nullopt;
-  return std::make_optional<Legacy>(*meeting, launch.seat->node, clock_now());
-}
-
 class Restarter {
  public:
   Restarter(const Launch& launch, const Settings& settings, const Spawner& spawner,
@@ -83,10 +70,11 @@ class Restarter {
         loop_(loop),
         signals_(signals),
         rules_(rules_for(launch, settings)),
-        legacy_(open_legacy(launch, meeting)),
+        legacy_(meeting ? std::make_optional<Legacy>(*meeting, launch.own_node(), clock_now())
+                        : std::nullopt),
         agreement_(rules_,
-                   {.launcher = launch.seat ? launch.seat->node : 0,
-                    .incarnation = draw_incarnation(),
+                   {.launcher = launch.own_node(),
+                    .incarnation = draw_number(),
                     .inherited = legacy_ ? legacy_->vote() : Vote{},
                     .vouches = launch.restarts.predecessor_is_dead,
                     .trace = legacy_ ? legacy_->trace() : RunTrace{}},
@@ -94,12 +82,7 @@ class Restarter {
         input_(settings.startup_timeout, meeting ? kShutdownSpread : 0s),
         checkpoints_(launch.layout, rules_.places, input_) {
     if (!meeting) return;
-    const Party party{.node = agreement_.status().launcher,
-                      .nodes = launchers(),
-                      .layout = launch.describe(),
-                      .timeout = settings.startup_timeout,
-                      .silence = settings.silence};
-    mesh_.emplace(party, agreement_.status().incarnation, *meeting, loop);
+    mesh_.emplace(party_of(launch, settings), agreement_.status().incarnation, *meeting, loop);
     probe_.emplace(agreement_.status().incarnation, settings, *meeting);
     handover_.emplace(*mesh_, agreement_, checkpoints_, settings.silence + kCallingAgain);
     checkpoints_.ledger().on_store([this](const Checkpoint& stored) {
@@ -124,7 +107,7 @@ class Restarter {
         : launch(at_place(owner.launch_, place)),
           line(plan, place, owner.settings_.startup_timeout, owner.mesh_ ? &*owner.mesh_ : nullptr),
           supervisor(launch, owner.settings_, owner.spawner_, line, &owner.checkpoints_),
-          fence(owner.agreement_, supervisor, owner.settings_.silence) {}
+          fence(owner.agreement_, supervisor) {}
 
     Launch launch;
     AttemptLine line;
@@ -138,7 +121,6 @@ class Restarter {
   };
 
   LauncherPhase phase() const { return agreement_.status().phase; }
-  int launchers() const { return rules_.places + rules_.spares; }
   bool would_undo_move() {
     return agreement_.status().history.would_undo_move(checkpoints_.ledger().stored());
   }
@@ -189,7 +171,7 @@ class Restarter {
     agreement_.advance(now);
     if (handover_) handover_->follow_attempt(now);
     if (attempt_ && mesh_) attempt_->fence.advance(now);
-    if (legacy_ && mesh_)
+    if (legacy_)
       legacy_->advance(agreement_, *mesh_, attempt_ && attempt_->supervisor.has_started_ranks(),
                        now);
     adviser_.advance(agreement_, rules_, now);
@@ -203,8 +185,7 @@ class Restarter {
       announce(mesh_->listeners(), std::exchange(announced_roll_, status->roll) != status->roll);
     if (handover_) handover_->advance();
     if (mesh_) mesh_->connect(handover_->wanted(), now);
-    if (!attempt_ && (phase() == LauncherPhase::running || phase() == LauncherPhase::ending))
-      begin_attempt(now);
+    if (!attempt_ && agreement_.status().has_ranks()) begin_attempt(now);
     if (attempt_ && phase() == LauncherPhase::ending) {
       attempt_->supervisor.fail(agreement_.status().cause);
       if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
@@ -334,24 +315,18 @@ class Restarter {
   }
 
   void follow_pace(Time now) {
-    Bulletins& bulletins = attempt_->supervisor.bulletins();
-    const Status& status = agreement_.status();
+    Supervisor& supervisor = attempt_->supervisor;
+    Bulletins& bulletins = supervisor.gather().bulletins();
     agreement_.note_pace(bulletins.steps(), bulletins.steps_per_second());
-    if (attempt_->supervisor.outcome().is_a_rank_leaving() ||
-        attempt_->supervisor.have_ranks_left())
+    if (supervisor.outcome().is_a_rank_leaving() || supervisor.have_ranks_left())
       agreement_.note_suspension();
     if (rules_.step_timeout != 0s && now >= attempt_->next_look) {
       attempt_->next_look = now + rules_.step_timeout / 4;
-      if (attempt_->supervisor.is_suspended() || attempt_->supervisor.is_output_held_up())
-        agreement_.note_suspension();
+      if (supervisor.is_suspended() || supervisor.is_output_held_up()) agreement_.note_suspension();
     }
-    checkpoints_.set_wants_to_move(bulletins.slow() && agreement_.may_move());
-    if (checkpoints_.have_stopped_to_move())
-      attempt_->supervisor.fail("the job leaves a slow machine");
-    const std::vector<int>& spares = agreement_.spares();
-    bulletins.show_spares(static_cast<int>(spares.size()),
-                          spares.empty() ? "" : name_all("launcher", spares));
-    bulletins.show_restarts(status.history.restarts, rules_.max_restarts);
+    checkpoints_.set_wants_to_move(bulletins.is_slow() && agreement_.may_move());
+    if (checkpoints_.have_stopped_to_move()) supervisor.fail("the job leaves a slow machine");
+    bulletins.show(agreement_.spares(), agreement_.status().history.restarts, rules_.max_restarts);
   }
 
   void supervise(Time now) {
@@ -368,7 +343,6 @@ class Restarter {
     }
     if (const int late = attempt_->line.late_place(); late >= 0) supervisor.outcome().blame(late);
     if (outcome.failed()) agreement_.note_failure(outcome.cause());
-    const int ranks = attempt_->launch.end_rank() - attempt_->launch.first_rank();
     agreement_.note_progress(progress_of(attempt_->launch, outcome));
     if (!supervisor.is_over()) return;
 
@@ -380,7 +354,7 @@ class Restarter {
     // The next attempt may skip them.
     for (const auto& [job, id] : outcome.programs().ended_jobs()) ended_jobs_[job] = id;
     // The job restored before it moved, so one that does not now has given up.
-    const RunEnd end = outcome.end(ranks, would_undo_move());
+    const RunEnd end = outcome.end(would_undo_move());
     const std::string cause = explain(outcome);
     const Ledger& ledger = checkpoints_.ledger();
     agreement_.note_reaped({.stored = ledger.stored(),
@@ -433,7 +407,7 @@ class Restarter {
   std::optional<Handover> handover_;
   std::optional<Attempt> attempt_;
   std::vector<std::pair<LauncherId, Fields>> early_;
-  StatusReader reader_{rules_.places, launchers()};
+  StatusReader reader_{rules_.places, rules_.places + rules_.spares};
   std::shared_ptr<const Roll> announced_roll_;
   EndedJobs ended_jobs_;
   Adviser adviser_;

@@ -338,6 +338,9 @@ struct Status {
   LauncherId id() const { return {launcher, incarnation}; }
   std::uint64_t known_run() const { return run != 0 ? run : heard_of_run; }
   bool hears(std::uint64_t other) const { return std::ranges::binary_search(heard, other); }
+  bool has_ranks() const {
+    return phase == LauncherPhase::running || phase == LauncherPhase::ending;
+  }
   bool is_well() const {
     return phase == LauncherPhase::running ||
            (phase == LauncherPhase::done && history.has_succeeded);
