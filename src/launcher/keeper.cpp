@@ -31,19 +31,6 @@ void hurry_orphaned_keeper(int /*signal*/) {
   ::alarm(1);
 }
 
-void watch_launcher(pid_t parent) {
-  launcher = parent;
-  struct sigaction action {};
-  action.sa_handler = hurry_orphaned_keeper;
-  ::sigaction(SIGALRM, &action, nullptr);
-  sigset_t alarm;
-  ::sigemptyset(&alarm);
-  ::sigaddset(&alarm, SIGALRM);
-  ::sigprocmask(SIG_UNBLOCK, &alarm, nullptr);
-  ::prctl(PR_SET_PDEATHSIG, SIGALRM);
-  ::raise(SIGALRM);
-}
-
 int keep(const std::function<int(KeeperSignals&)>& work, const sigset_t& signals, pid_t parent) {
   int status = 1;
   std::string complaint;
@@ -105,15 +92,23 @@ sigset_t watched_signals() {
 }
 
 KeeperSignals::KeeperSignals(const sigset_t& signals, pid_t parent)
-    : fd_(checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch signals")),
-      parent_(parent) {
-  watch_launcher(parent);
+    : fd_(checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch signals")) {
+  launcher = parent;
+  struct sigaction action {};
+  action.sa_handler = hurry_orphaned_keeper;
+  ::sigaction(SIGALRM, &action, nullptr);
+  sigset_t alarm;
+  ::sigemptyset(&alarm);
+  ::sigaddset(&alarm, SIGALRM);
+  ::sigprocmask(SIG_UNBLOCK, &alarm, nullptr);
+  ::prctl(PR_SET_PDEATHSIG, SIGALRM);
+  ::raise(SIGALRM);
 }
 
 std::optional<ReceivedSignal> KeeperSignals::next() {
   signalfd_siginfo info{};
   if (::read(fd_.get(), &info, sizeof info) != sizeof info) return std::nullopt;
-  if (::getppid() != parent_)
+  if (::getppid() != launcher)
     throw Error(Code::startup, "the launcher was killed; ending its ranks");
   return ReceivedSignal{static_cast<int>(info.ssi_signo),
                         info.ssi_code == SI_QUEUE && info.ssi_int == kFromTerminal};

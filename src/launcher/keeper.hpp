@@ -36,7 +36,6 @@ class KeeperSignals {
 
  private:
   Fd fd_;
-  pid_t parent_;
 };
 
 /// Runs `work` in the keeper and returns its result, once no descendant is left. What `work` throws

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/format.hpp"
 #include "launcher/keeper.hpp"
-#include "settings/units.hpp"
 
 namespace landfall {
 namespace {
@@ -61,6 +61,10 @@ void Outcome::note_job_end(int rank, RunEnd end) {
   was_a_job_cut_short_ |= end == RunEnd::cut_short;
 }
 
+void Outcome::note_repeat() {
+  if (!failed() && !std::exchange(is_repeat_, true)) news_.push_back({message::kRepeat});
+}
+
 void Outcome::note_last_vote(int rank) {
   if (count_jobs(rank) == 1) voting_.insert(rank);
 }
@@ -89,23 +93,12 @@ void Outcome::note_leave(int rank, Witness witness) {
 void Outcome::note_partial_job(int rank, bool has_left) {
   Course& course = courses_[rank];
   if (!has_left) ++course.partial_jobs;
-  const auto stage = has_left ? PartialJob::left : PartialJob::joined;
-  partial_job_ = std::max(partial_job_, PartialJob{course.program, course.partial_jobs, stage});
-}
-
-void Outcome::note_partial_job(const PartialJob& job) {
-  if (job > partial_job_) partial_job_ = announced_job_ = job;
-}
-
-std::vector<Fields> Outcome::take_news() {
-  std::vector<Fields> news;
-  const auto [program, number, stage] = partial_job_;
-  if (std::exchange(announced_job_, partial_job_) != partial_job_) {
-    news.push_back({message::kPartialJob, std::to_string(program), std::to_string(number),
-                    std::to_string(stage)});
-  }
-  if (is_repeat_ && !std::exchange(has_announced_repeat_, true)) news.push_back({message::kRepeat});
-  return news;
+  const PartialJob job{course.program, course.partial_jobs,
+                       has_left ? PartialJob::left : PartialJob::joined};
+  if (job <= partial_job_) return;
+  partial_job_ = job;
+  news_.push_back({message::kPartialJob, std::to_string(job.program), std::to_string(job.number),
+                   std::to_string(job.stage)});
 }
 
 bool Outcome::has_served(int rank) const {

@@ -31,7 +31,7 @@ class Outcome {
   /// All ranks of its Job have called leave, and agree on `end`.
   void note_job_end(int rank, RunEnd end);
   /// This line has finished its job before, so nothing that the ranks do from now on is a failure.
-  void note_repeat() { is_repeat_ |= !failed(); }
+  void note_repeat();
   void note_last_vote(int rank);
   /// The rank's job has failed.
   void note_halt(int rank) { voting_.erase(rank); }
@@ -39,9 +39,9 @@ class Outcome {
   /// The rank has joined or left a Job that lacks some ranks of the run.
   void note_partial_job(int rank, bool has_left);
   /// The same, from any launcher.
-  void note_partial_job(const PartialJob& job);
+  void note_partial_job(const PartialJob& job) { partial_job_ = std::max(partial_job_, job); }
   /// What the other launchers have yet to be told.
-  std::vector<Fields> take_news();
+  std::vector<Fields> take_news() { return std::exchange(news_, {}); }
   Programs& programs() { return programs_; }
   const Programs& programs() const { return programs_; }
   /// A rank ended by itself, with this wait status.
@@ -178,11 +178,10 @@ class Outcome {
   std::set<int> have_finalized_since_asking_;
   bool was_a_job_cut_short_ = false;
   bool is_repeat_ = false;
-  bool has_announced_repeat_ = false;
   Programs programs_;
   std::map<int, Course> courses_;  ///< By rank.
   PartialJob partial_job_;
-  PartialJob announced_job_;
+  std::vector<Fields> news_;
   std::set<int> in_mpi_;
   std::set<int> in_later_mpi_;
   std::set<int> left_within_mpi_;  ///< They have left a Job, and have yet to finalize.

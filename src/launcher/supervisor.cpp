@@ -159,7 +159,7 @@ void Supervisor::talk(Time now) {
   if (leftovers_ && now >= end_of_grace_) {
     outcome_.note_error("the ranks on other machines have not finished");
   }
-  if (now >= next_look_) look(now);
+  if (now >= next_look_) look_for_lost_job(now);
   if (now >= next_mpi_look_) look_for_stopped_mpi(now);
   if (now >= next_machine_look_) look_for_lost_mpi(now);
   if (now >= next_sweep_ && !ranks_are_gone()) end_stragglers(now);
@@ -398,16 +398,6 @@ bool Supervisor::is_held(pid_t pid, Rank& rank, const ProcessTable& table) const
          outcome_.is_in_a_job(rank.number);
 }
 
-void Supervisor::look(Time now) {
-  // A launcher that has just woken knows nothing of the meantime, and has yet to call again.
-  const bool has_slept = now > std::exchange(next_look_, now + kLookInterval) + kLookInterval;
-  if (has_slept || is_paused_ || outcome_.failed()) {
-    lost_since_ = kNever;
-    return;
-  }
-  if (launch_.seat) look_for_lost_job(now);
-}
-
 /// No engine watches over a rank that uses only MPI, or has yet to join.
 bool Supervisor::is_unwatched(const Rank& rank) const {
   return outcome_.is_in_mpi(rank.number) && !outcome_.is_in_a_job(rank.number);
@@ -455,8 +445,11 @@ void Supervisor::look_for_lost_mpi(Time now) {
 /// An engine whose ranks are all stopped, and that hears nobody, waits: the whole job may be
 /// suspended. But then the other machines would still answer.
 void Supervisor::look_for_lost_job(Time now) {
-  const std::optional<int> node = rendezvous_.unreachable_node();
   const Time since = std::min(std::exchange(lost_since_, kNever), now);
+  // A launcher that has just woken knows nothing of the meantime, and has yet to call again.
+  const bool has_slept = now > std::exchange(next_look_, now + kLookInterval) + kLookInterval;
+  if (has_slept || is_paused_ || outcome_.failed() || !launch_.seat) return;
+  const std::optional<int> node = rendezvous_.unreachable_node();
   if (!node) return;
   const ProcessTable table;
   for (auto& [pid, rank] : running_) {

@@ -89,7 +89,6 @@ class Supervisor {
   void follow_orphan(const Rank& rank);
   bool is_held(pid_t pid, Rank& rank, const ProcessTable& table) const;
   bool is_unwatched(const Rank& rank) const;
-  void look(Time now);
   void look_for_stopped_mpi(Time now);
   void look_for_lost_mpi(Time now);
   void look_for_lost_job(Time now);

@@ -2,7 +2,6 @@
 
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"

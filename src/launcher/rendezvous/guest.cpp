@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "settings/units.hpp"
+#include "base/format.hpp"
 
 namespace landfall {
 namespace {

@@ -6,9 +6,8 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "landfall/error.hpp"
+#include "base/format.hpp"
 #include "launcher/restart/mesh_messages.hpp"
-#include "settings/units.hpp"
 
 namespace landfall {
 namespace {

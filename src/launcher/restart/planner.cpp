@@ -33,12 +33,9 @@ const Holding* holding_of(const Status& status, const Checkpoint& base) {
   return found == status.holdings.end() ? nullptr : &*found;
 }
 
-/// The numbers below `count` that `mark` does not mark.
-std::vector<int> unmarked(int count, const std::function<void(std::vector<bool>&)>& mark) {
-  std::vector<bool> marks(count);
-  mark(marks);
+std::vector<int> unmarked(const std::vector<bool>& marks) {
   std::vector<int> rest;
-  for (int index = 0; index < count; ++index) {
+  for (int index = 0; index < std::ssize(marks); ++index) {
     if (!marks[index]) rest.push_back(index);
   }
   return rest;
@@ -46,13 +43,13 @@ std::vector<int> unmarked(int count, const std::function<void(std::vector<bool>&
 
 std::vector<int> lost_places(const Launchers& holders, const Checkpoint& base, int places) {
   if (!base.exists()) return {};
-  return unmarked(places, [&](std::vector<bool>& held) {
-    for (const Status* each : holders) {
-      const Holding* holding = holding_of(*each, base);
-      if (holding == nullptr) continue;
-      for (const int place : holding->places) held[place] = true;
-    }
-  });
+  std::vector<bool> held(places);
+  for (const Status* each : holders) {
+    const Holding* holding = holding_of(*each, base);
+    if (holding == nullptr) continue;
+    for (const int place : holding->places) held[place] = true;
+  }
+  return unmarked(held);
 }
 
 void drop_later_twins(Launchers& candidates) {
@@ -356,9 +353,9 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   put_holders_first(chosen, base);
   drop_later_twins(chosen);
   const auto missing = [&] {
-    return unmarked(is_first ? places : places + spares, [&](std::vector<bool>& present) {
-      for (const Status* each : chosen) present[each->launcher] = true;
-    });
+    std::vector<bool> present(is_first ? places : places + spares);
+    for (const Status* each : chosen) present[each->launcher] = true;
+    return unmarked(present);
   };
   const bool has_enough = std::ssize(chosen) >= places;
   if (has_enough) chosen.resize(places);
