@@ -76,7 +76,7 @@ class Deputy {
       give_receipts();
       // The head must not wait for a stopped launcher once the others have ended.
       if (now_ >= next_beat_ && !is_stopped_ && !has_ended_ && !to_head_.is_behind()) {
-        next_beat_ = now_ + kBeatPeriod / 2;
+        next_beat_ = now_ + kHostBeat / 2;
         send(Kind::beat);
       }
       to_head_.flush();
@@ -107,7 +107,7 @@ class Deputy {
                                           {to_head_.is_behind() ? -1 : receipts_.fd(), POLLIN, 0},
                                           {to_head_.fd_if_behind(), POLLOUT, 0},
                                           {input_.fd_if_behind(), POLLOUT, 0}});
-    poll_for(watched, status_ && !to_head_.is_behind() ? Duration() : kBeatPeriod);
+    poll_for(watched, status_ && !to_head_.is_behind() ? Duration() : kHostBeat);
   }
 
   void hear_head() {

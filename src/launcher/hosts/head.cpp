@@ -167,7 +167,7 @@ class Head {
     const std::stop_callback on_stop(stop, [&] { write_all(wake.in.get(), "x"); });
     while (!stop.stop_requested()) {
       tell_all({Kind::beat});
-      const Time next_beat = clock_now() + kBeatPeriod;
+      const Time next_beat = clock_now() + kHostBeat;
       while (wait_any_readable({signals_.fd(), wake.out.get()}, next_beat) &&
              !stop.stop_requested()) {
         if (const auto signal = signals_.next()) pass_on(*signal);
@@ -197,12 +197,12 @@ class Head {
                                 {failure_ ? -1 : input_.fd(), POLLIN, 0}};
     for (Host& host : hosts_)
       std::ranges::copy(host.carrier.descriptors(), std::back_inserter(watched));
-    poll_for(watched, kBeatPeriod);
+    poll_for(watched, kHostBeat);
     now_ = clock_.advance();
     // A carrier may exit while a child of its own keeps its pipes open.
     eventfd_t unused = 0;
     const bool looks_at_all = ::eventfd_read(signalled_.get(), &unused) == 0 || now_ >= next_look_;
-    if (looks_at_all) next_look_ = now_ + kBeatPeriod;
+    if (looks_at_all) next_look_ = now_ + kHostBeat;
     for (int node = 0; node < std::ssize(hosts_); ++node) {
       const auto own = std::span(watched).subspan(2 + 3 * node, 3);
       if (looks_at_all || std::ranges::any_of(own, &pollfd::revents)) hear(node);
@@ -382,7 +382,7 @@ class Head {
   /// A silent host is not awaited if the others have ended without it, or after a second signal.
   Duration patience_with(const Host& host) const {
     const auto end = interrupt_ != 0 ? endings_.last_exit_at() : endings_.ended_at();
-    if (is_hurried_ || (end && *end - host.heard_at > kMissedBeats * kBeatPeriod))
+    if (is_hurried_ || (end && *end - host.heard_at > kMissedBeats * kHostBeat))
       return settings_.silence;
     const Duration limit = parting_limit(settings_);
     // Its ranks may be writing their last checkpoint, which needs this process.

@@ -70,7 +70,7 @@ Duration parting_limit(const Settings& settings) {
 
 Duration AwakeClock::advance() {
   const Time now = clock_now();
-  awake_ += std::min(now - last_.value_or(now), 2 * kBeatPeriod);
+  awake_ += std::min(now - last_.value_or(now), 2 * kHostBeat);
   last_ = now;
   return awake_;
 }

@@ -18,7 +18,7 @@ struct Settings;
 inline constexpr const char* kDeputyCommand = "deputy";
 /// A deputy prints this and its version, on one line, before any frame.
 inline constexpr std::string_view kGreeting = "landfall-deputy ";
-inline constexpr Duration kBeatPeriod = std::chrono::milliseconds(500);
+inline constexpr Duration kHostBeat = std::chrono::milliseconds(500);
 
 struct Frame {
   enum class Kind : char {
