@@ -199,3 +199,11 @@ An independent tester (a model) filled the disk before the checkpoint, and found
 | When | Before the checkpoint's first vote | No rank can confirm a checkpoint that one has not entered. A hook is then ordinary code, and may make the collectives of a parallel file. |
 | After a failure | The job is aborted | The buffer may be gone, so a later checkpoint would confirm a hole. A failed flush does the same. |
 | Under which launcher | Any | A program should not behave differently in its tests. |
+
+## A second tester's finds
+
+| Find | Outcome |
+|---|---|
+| A checkpoint failed once a closed file's folder was renamed or removed, since its note could not be written. | The note is left out then. A restore does not fetch a file from a folder that was renamed as a whole: the folder's notes would stay, and the program's next `rename` would fail on them. So that restart is refused. |
+| A file that was made read-only after the checkpoint could not be cut. | The restore gives it back its owner's right to write. |
+| `out.2` to `out.3`, `out.1` to `out.2`, `out` to `out.1` is done twice after a kill, and overwrites a file. | [Open.](bugs/shifted-files-are-shifted-again.md) |

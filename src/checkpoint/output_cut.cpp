@@ -162,6 +162,8 @@ std::optional<std::uint64_t> take_over_output(const fs::path& path, const Takeov
     copy_range(path, off_t(kept), off_t(length), name_aside(path, length - kept));
     sync_path(path.parent_path());
   }
+  // The program may have made it read-only since, as a finished file.
+  if (kept < length) ::chmod(path.c_str(), look_up(path).stx_mode | S_IWUSR);
   if (mark && fs::exists(path) && is_unsafe) {
     const fs::path draft = notes / fmt::format(".{:016x}", hash_text(path.filename().native()));
     ::unlink(draft.c_str());
@@ -198,6 +200,8 @@ bool put_back(const fs::path& path, const fs::path& folder, std::span<const Stay
   if ((here == wanted && here.inode != 0) || (mark.tail != 0 && is_intact(path, stays, mark)))
     return false;
   const fs::path found = find_file(wanted, path, folder);
+  // Its whole folder was renamed. What stayed there would be in the way of doing that again.
+  if (found.filename() == path.filename() && !read_note(found).stays.empty()) return false;
   // Without a birth, another file may have come by the same inode.
   const bool is_found =
       !found.empty() &&

@@ -182,7 +182,8 @@ void Outputs::follow(const Path& path, File& file) {
   file.note.stays.push_back(next);
   if (!can_return_) return;
   require_owner(path, owner_);
-  write_note(path, file.note);
+  // The note may have gone with its folder.
+  if (std::filesystem::exists(path.parent_path())) write_note(path, file.note);
   // To refuse would keep the run at that very checkpoint.
   if (is_needed && file.was_open && !has_warned_ &&
       (next.file == last.file || find_file(last.file, path, folder_).empty())) {

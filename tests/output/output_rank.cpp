@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -169,7 +170,8 @@ int main(int count, char** words) try {
        }},
       {"unfinished", [&](Text) { job.mark_unfinished(); }},
       {"die_at", [&](Text last) { fatal = std::stoull(last); }},
-      {"remove", [&](Text path) { std::filesystem::remove(path); }},
+      {"remove", [&](Text path) { std::filesystem::remove_all(path); }},
+      {"protect", [&](Text path) { ::chmod(path.c_str(), 0444); }},
       {"barrier", [&](Text) { job.world().barrier(); }},
       {"wait_for_disk", [&](Text) { std::puts(job.wait_for_disk() ? "on disk" : "not on disk"); }},
       {"kill", [&](Text) { std::raise(SIGKILL); }},

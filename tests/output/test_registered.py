@@ -168,6 +168,15 @@ class Renames(OutputTest):
                    "flush kill#0", series(150), "old")
         self.assertEqual(self.read(), "new\n")
 
+    def test_a_finished_files_folder_may_go(self):
+        (self.folder / "month").mkdir()
+        self.succeeds(self.model("restore open=a:month/out register put=1 close save save "
+                                 "remove=month save"))
+
+    def test_a_file_that_was_made_read_only_since_is_written_again(self):
+        self.gives("restore open=a:out register run_to=150 close protect=out#0 kill#0", series(150))
+        self.assertTrue((self.folder / "out").stat().st_mode & 0o200)
+
     def test_a_restore_within_an_attempt_undoes_it_too(self):
         self.succeeds(self.model("open=a:out register run_to=150 rename=old open=a:out register "
                                  "put=new restore run_to=200", ""))

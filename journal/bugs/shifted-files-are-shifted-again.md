@@ -1,0 +1,14 @@
+# Finished files that are shifted by number are shifted again after a restart
+
+**Open.**
+
+**Found by** an independent tester (a model).
+
+**How it shows.** A program renames `out.2` to `out.3`, `out.1` to `out.2` and `out` to `out.1`, and is killed before its next checkpoint. The restore undoes only the last rename.
+The repeated shift leaves a gap in the numbers, and overwrites a file that an undisturbed run keeps. The status is 0.
+
+**Cause.** A checkpoint knows only the paths that are registered, and not where their earlier files lie.
+
+**What a fix needs.** The checkpoint would have to save the name of each earlier file, and the restore to move them all back. The file that the first shift overwrote is one that an undisturbed run drops too.
+
+**Test.** `known.shifted-files-are-shifted-again`.
