@@ -130,9 +130,14 @@ std::optional<OutputMark> Outputs::take_saved(const Path& path) {
   if (found == saved_.end())
     found = std::ranges::find(saved_, path.lexically_relative(folder_).native(), &Saved::relative);
   if (found == saved_.end()) return std::nullopt;
-  const OutputMark mark = found->mark;
+  const Saved saved = *found;
   saved_.erase(found);
-  return mark;
+  // This attempt has itself renamed it since the restore, so the path is free for the next file.
+  if (saved.restored != identity_of(path) && !find_file(saved.restored, path, folder_).empty()) {
+    files_[path].is_next = true;
+    return std::nullopt;
+  }
+  return saved.mark;
 }
 
 void Outputs::settle(const Path& path, File& file, Moment moment) {
@@ -147,7 +152,7 @@ void Outputs::settle(const Path& path, File& file, Moment moment) {
       here.inode != 0 && std::ranges::any_of(files_, [&](const auto& each) {
         return each.second.is_settled && each.second.note.stays.back().file == here;
       });
-  if (is_renamed || moment == Moment::checkpoint) {
+  if (is_renamed || file.is_next || moment == Moment::checkpoint) {
     takeover.surplus = Surplus::unknown;
     takeover.saved.reset();
   }
@@ -365,7 +370,11 @@ void Outputs::rewind(std::optional<std::uint64_t> step, const Fields& fields) {
     file.is_recalled = true;
     file.synced = look_at(path);
   }
-  for (Saved& each : saved_) each.is_active = false;
+  for (Saved& each : saved_) {
+    const Path path = (folder_ / each.relative).lexically_normal();
+    each.is_active = false;
+    if (length_of(path) >= each.mark.length) each.restored = identity_of(path);
+  }
 }
 
 std::vector<Path> Outputs::recall() {

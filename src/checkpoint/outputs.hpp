@@ -42,6 +42,7 @@ class Outputs {
  private:
   struct File {
     bool can_cut = true;
+    bool is_next = false;  ///< This attempt has put the checkpoint's file away, and begun another.
     bool is_settled = false;  ///< What earlier attempts wrote has been dealt with.
     OutputNote note;
     OutputMark first;          ///< As it was settled.
@@ -57,6 +58,7 @@ class Outputs {
     OutputMark mark;
     bool is_active = false;
     bool can_cut = true;
+    FileIdentity restored{};  ///< What stood at the path as the restore ended.
   };
   enum class Moment { restore, registration, checkpoint };
 

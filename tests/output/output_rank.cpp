@@ -171,6 +171,11 @@ int main(int count, char** words) try {
       {"unfinished", [&](Text) { job.mark_unfinished(); }},
       {"die_at", [&](Text last) { fatal = std::stoull(last); }},
       {"remove", [&](Text path) { std::filesystem::remove_all(path); }},
+      {"move",
+       [&](std::string from) {
+         const std::string to = take_suffix(from, ':');
+         std::filesystem::rename(from, to);
+       }},
       {"protect", [&](Text path) { ::chmod(path.c_str(), 0444); }},
       {"barrier", [&](Text) { job.world().barrier(); }},
       {"wait_for_disk", [&](Text) { std::puts(job.wait_for_disk() ? "on disk" : "not on disk"); }},

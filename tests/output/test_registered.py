@@ -168,6 +168,17 @@ class Renames(OutputTest):
                    "flush kill#0", series(150), "old")
         self.assertEqual(self.read(), "new\n")
 
+    def test_an_attempts_own_rename_is_not_undone(self):
+        self.gives("restore open=a:out#0 register#0 put=1#0 close#0 save#0 save#0 kill#0 "
+                   "move=out:old open=a:out register put=2 flush kill#1 save", "2\n", restarts=2)
+        self.assertEqual(self.read("old"), "1\n")
+
+    def test_nor_is_that_of_the_next_shift(self):
+        for steps in ("open=a:out register put=1 save unfinished",
+                      "move=out:old open=a:out register put=2 save"):
+            self.succeeds(self.model("restore " + steps, WITH_FOLDER))
+        self.assertEqual((self.read("old"), self.read()), ("1\n", "2\n"))
+
     def test_a_finished_files_folder_may_go(self):
         (self.folder / "month").mkdir()
         self.succeeds(self.model("restore open=a:month/out register put=1 close save save "
