@@ -1,3 +1,4 @@
 #pragma once
 
-#include "landfall/job.hpp"  // IWYU pragma: export
+#include "landfall/grid.hpp"  // IWYU pragma: export
+#include "landfall/job.hpp"   // IWYU pragma: export

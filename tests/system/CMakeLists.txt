@@ -7,6 +7,7 @@ target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp scarcit
 target_sources(system_tests PRIVATE data_path_test.cpp held_up_test.cpp transfers_test.cpp)
 target_sources(system_tests PRIVATE ordinary_memory_test.cpp second_address_test.cpp)
 target_sources(system_tests PRIVATE copy_paths_test.cpp device_memory_test.cpp late_reader_test.cpp)
+target_sources(system_tests PRIVATE grids_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport fake_driver
                                            GTest::gmock nlohmann_json::nlohmann_json)
 
@@ -50,6 +51,9 @@ foreach(driver lanes ranks)
     add_system_test(${suite}.${driver} ${suite}.* "${two_by_two} --driver ${driver}")
   endforeach()
 endforeach()
+add_system_test(Grids.alone Grids.Drawn* "--nodes 1 --ranks-per-node 1")
+add_system_test(Grids Grids.* "--nodes 3 --ranks-per-node 3,2,1")
+add_system_test(Grids.hostile Grids.Drawn* "${two_by_two} --network hostile --mtu 1500")
 add_system_test(OrdinaryMemory.jitter OrdinaryMemory.* "--nodes 3 --ranks-per-node 2 --driver lanes")
 add_system_test(OrdinaryMemory.hostile OrdinaryMemory.* "${two_by_two} --driver lanes --network hostile --mtu 1500")
 foreach(suite UncopiedMemory SlowOrdinaryMemory HeldLane BadOrdinaryMemory)
