@@ -17,7 +17,11 @@ BlockList::BlockList(const Membership& team, NodeMemory& memory,
 
   std::uint64_t start = UINT64_MAX;
   std::uint64_t end = 0;
+  std::uint64_t to_all = 0;
+  std::vector<std::uint64_t> to_node(team.nodes());
   for (const auto& [target, extent] : blocks) {
+    to_all += extent.bytes;
+    to_node[team.position_of(target)] += extent.bytes;
     start = std::min(start, extent.offset);
     end = std::max(end, extent.offset + extent.bytes);
   }
@@ -34,8 +38,9 @@ BlockList::BlockList(const Membership& team, NodeMemory& memory,
   for (const auto& [target, extent] : blocks) {
     const Place place = job.places[team.members()[target]];
     // A root is its node's only source, so its blocks are told apart by their targets.
-    const int lane = choice.lane(team.round_with(team.position_of(target)),
-                                 is_from_root ? place.local : own.local);
+    const int position = team.position_of(target);
+    const int lane = choice.lane(team.round_with(position), is_from_root ? place.local : own.local,
+                                 to_node[position], to_all);
     *listed++ = {extent, place.node, place.local, static_cast<std::uint16_t>(lane)};
     to_write_.lanes |= 1 << lane;
   }

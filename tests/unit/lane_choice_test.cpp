@@ -40,5 +40,35 @@ TEST(LaneChoice, KeepsToTheRanksOwnLaneWithFewPeers) {
   for (int peer = 0; peer < LaneChoice::kFewPeers; ++peer) EXPECT_EQ(choice.lane(peer, 13), 5);
 }
 
+TEST(LaneChoice, SpreadsTheFewPeersOfASparseExchangeOverAllLanes) {
+  constexpr std::uint64_t kBytes = 1 << 20;
+  for (const int lanes : {2, 3, 16}) {
+    const LaneChoice choice(lanes, 63, 48);
+    for (int active = 1; active <= std::max(lanes, LaneChoice::kFewPeers); ++active) {
+      std::vector<int> shares(lanes);
+      // Dealt by their rounds, these would all fall to one lane.
+      for (int peer = 0; peer < active; ++peer) {
+        for (int local = 0; local < 48; ++local)
+          ++shares.at(choice.lane(peer * lanes % 48, local, kBytes, active * kBytes));
+      }
+      EXPECT_EQ(shares, std::vector(lanes, active * 48 / lanes)) << active << " peers";
+    }
+  }
+}
+
+TEST(LaneChoice, DealsEvenAndSmallExchangesByRound) {
+  constexpr std::uint64_t kBytes = 1 << 20;
+  for (const int peers : {4, 5, 7, 14, 63}) {
+    const int rounds = peers | 1;
+    const LaneChoice choice(16, rounds, 16);
+    for (int round = 0; round < rounds; ++round) {
+      for (int local = 0; local < 16; ++local) {
+        EXPECT_EQ(choice.lane(round, local, kBytes, peers * kBytes), choice.lane(round, local));
+        EXPECT_EQ(choice.lane(round, local, 1024, 1024), choice.lane(round, local));
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace landfall
