@@ -91,10 +91,10 @@ void OrderReader::write_blocks(int local, const BlockOrder& order) {
                        order.list.bytes / sizeof(ListedBlock));
   for (const ListedBlock& block : list) {
     if (block.lane != lane_) continue;
-    transport_.write(
-        order.region,
-        {block.node, block.target, order.source,
-         hull.subspan(block.extent.offset - order.hull.offset, block.extent.bytes), reader});
+    const auto [offset, bytes] = order.part.of(block.extent.bytes);
+    if (bytes == 0) continue;
+    const Bytes part = hull.subspan(block.extent.offset - order.hull.offset + offset, bytes);
+    transport_.write(order.region, {block.node, block.target, order.source, part, reader, offset});
   }
 }
 

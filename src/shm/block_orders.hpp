@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/block_part.hpp"
 #include "shm/job_map.hpp"
 #include "shm/slot.hpp"
 
@@ -38,6 +39,7 @@ struct alignas(kCacheLine) BlockOrder {
       0;  ///< A bit for each that has blocks. The list may not outlast the others.
   std::uint32_t source = 0;
   Extent list;
+  BlockPart part;  ///< Of each listed block.
 };
 
 /// A rank's orders, each of which every lane reads. All zeroes is an empty ring.

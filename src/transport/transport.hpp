@@ -102,6 +102,7 @@ struct Block {
   std::uint32_t source = 0;       ///< What the Region knows the block by.
   Bytes bytes;                    ///< Not empty. It is read until the step's first close().
   BlockReader* reader = nullptr;  ///< If there is one, only it may read `bytes`.
+  std::uint64_t offset = 0;       ///< Of `bytes` in the block, if that is written in parts.
 };
 
 /// How a step has ended. A commit shows that all its blocks have landed, everywhere.

@@ -64,7 +64,7 @@ Piece BlockQueue::front(std::size_t max_payload) const {
   const int flags = (size == left ? kEndsPut : 0) | (ready_.empty() ? kEager : 0) |
                     (all_open_here ? kAllOpen : 0);
   return {.flags = static_cast<std::uint8_t>(flags),
-          .address = {id_, offset, block.source, block.target},
+          .address = {id_, block.offset + offset, block.source, block.target},
           .data = block.bytes.subspan(offset, size),
           .reader = block.reader};
 }
