@@ -53,6 +53,10 @@ lf_status lf_plan_release(lf_plan* plan) {
   return guarded([&] { unwrap(plan).release(); });
 }
 
+lf_status lf_plan_ready(lf_plan* plan, int done, int all) {
+  return guarded([&] { unwrap(plan).ready(done, all); });
+}
+
 lf_status lf_plan_start(lf_plan* plan) {
   return guarded([&] { unwrap(plan).start(); });
 }

@@ -150,6 +150,12 @@ module landfall2_c_api
       type(c_ptr), value :: handle
     end function
 
+    integer(c_int) function c_plan_ready(handle, done, all) bind(c, name="lf_plan_ready")
+      import
+      type(c_ptr), value :: handle
+      integer(c_int), value :: done, all
+    end function
+
     integer(c_int) function c_plan_start(handle) bind(c, name="lf_plan_start")
       import
       type(c_ptr), value :: handle

@@ -7,7 +7,8 @@ module landfall2_job
   public :: lf_job, lf_join, lf_leave, lf_abort, lf_check, lf_get_counters, lf_get_last_step
   public :: lf_rank, lf_size, lf_node, lf_nodes, lf_node_of, lf_while_waiting, lf_set_name
   public :: lf_team, lf_world, lf_world_rank, lf_team_split, lf_team_subset, lf_team_free, lf_barrier
-  public :: lf_plan, lf_plan_release, lf_plan_start, lf_plan_test, lf_plan_wait, lf_plan_free
+  public :: lf_plan, lf_plan_release, lf_plan_ready, lf_plan_start, lf_plan_test, lf_plan_wait
+  public :: lf_plan_free
   public :: lf_fence, lf_fence_all, lf_flush, lf_flush_all, lf_transfer_test, lf_transfer_wait
 
   type, bind(c) :: lf_job
@@ -183,6 +184,14 @@ contains
     integer, intent(out), optional :: stat
 
     call conclude("lf_plan_release", c_plan_release(plan%handle), stat)
+  end subroutine
+
+  subroutine lf_plan_ready(plan, done, all, stat)
+    type(lf_plan), intent(in) :: plan
+    integer, intent(in) :: done, all
+    integer, intent(out), optional :: stat
+
+    call conclude("lf_plan_ready", c_plan_ready(plan%handle, done, all), stat)
   end subroutine
 
   subroutine lf_plan_start(plan, stat)

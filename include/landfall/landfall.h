@@ -293,6 +293,10 @@ LANDFALL_API lf_status lf_plan_alltoallv(lf_team* team, const void* send, lf_lay
 LANDFALL_API lf_status lf_plan_exchange(lf_team* team, const lf_exchange* exchange, lf_plan** plan);
 /** Gives up the receive area for the next step. Optional. */
 LANDFALL_API lf_status lf_plan_release(lf_plan* plan);
+/** Before lf_plan_start: the first count * done / all elements of each block in `send` are final,
+ * rounded down, and may leave. A plan without `element_bytes` counts bytes. It needs
+ * 0 <= done < all, and within a step the share never falls. Optional. */
+LANDFALL_API lf_status lf_plan_ready(lf_plan* plan, int done, int all);
 /** `send` must not change until the step is done. */
 LANDFALL_API lf_status lf_plan_start(lf_plan* plan);
 LANDFALL_API lf_status lf_plan_test(lf_plan* plan, bool* done);

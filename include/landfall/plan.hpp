@@ -21,6 +21,11 @@ class LANDFALL_API Plan {
 
   /// Gives up the receive area for the next step. Optional.
   void release();
+  /// Before start(): releases if need be, and says that the first count * done / all elements of
+  /// each block in `send` are final, rounded down. They may leave at once, and must not change
+  /// until the step is done. It needs 0 <= done < all, and within a step the share never falls.
+  /// It is local and optional. Calling it again with the same share makes progress.
+  void ready(int done, int all);
   /// Releases if need be, and begins a step behind this rank's one-sided operations, without
   /// waiting. `send` must not change until it is done.
   void start();

@@ -66,6 +66,16 @@ bool move_if_overlapping(Session& session, Session::Call& call, int target, void
   return true;
 }
 
+/// P5 puts what a rank fetches before a plan's start before the blocks, some of which have left.
+void check_not_sent_early(const Session::Call& call, const void* place, std::size_t bytes,
+                          const char* argument) {
+  if (!call.steps().sends_early_from({reinterpret_cast<std::uintptr_t>(place), bytes})) return;
+  throw Error(Code::invalid_argument,
+              fmt::format("`{}` lies in the `send` of a plan that is marked ready; fetch it before "
+                          "the step's first `ready`, or into another buffer",
+                          argument));
+}
+
 void stage(Session::Call& call, int target, std::uint64_t offset, const void* source,
            std::size_t bytes) {
   OneSided::Remote remote = call.one_sided().begin(target, offset);
@@ -112,6 +122,7 @@ TransferId post_checked_atomic(Session& session, Atomic operation, void* word, s
   const Operands operands{operand, expected, static_cast<std::uint32_t>(bytes), operation,
                           static_cast<std::uint8_t>(old != nullptr)};
   Session::Call call(session);
+  if (old != nullptr) check_not_sent_early(call, old, bytes, "old");
   return TransferId{post_atomic(call, target, offset, operands, false, old)};
 }
 
@@ -182,6 +193,7 @@ TransferId Job::start_get_bytes(void* destination, const void* source, std::size
       locate(*session_, source, "source", destination, "destination", bytes);
   const std::optional<Extent> local = locate_local(*session_, destination, bytes, "destination");
   Session::Call call(*session_);
+  check_not_sent_early(call, destination, bytes, "destination");
   if (move_if_overlapping(*session_, call, target, destination, source, bytes)) return {};
   std::span rest(static_cast<std::byte*>(destination), bytes);
   if (bytes == 0 || load(call, target, offset, rest)) return {};

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "api/request.hpp"
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
@@ -62,6 +64,20 @@ class Plan::State {
     call.poll();
   }
 
+  void ready(int done, int all) try {
+    // Asking Linux about the buffers once for each slab would cost more than a small one's sends.
+    request_ && !is_started() ? check_callable() : check_usable();
+    Session::Call call(session_, operation_, next_step());
+    const Fraction share = checked_share(done, all);
+    if (share.done != 0) call.steps().check_send(schedule_);
+    if (!request_) open(call);
+    if (ready_ < share) request_->mark_ready(call, ready_ = share);
+    call.poll();
+  } catch (const Error& error) {
+    note_failure_before_start(error);
+    throw;
+  }
+
   void start() try {
     check_usable();
     Session::Call call(session_, operation_, next_step());
@@ -73,7 +89,7 @@ class Plan::State {
     request_->start(call);
     call.poll();
   } catch (const Error& error) {
-    if (!is_started() && session_.is_over()) failure_ = error;
+    note_failure_before_start(error);
     throw;
   }
 
@@ -126,11 +142,35 @@ class Plan::State {
                 failure_->node());
   }
 
-  void check_usable() {
+  void note_failure_before_start(const Error& error) {
+    if (!is_started() && session_.is_over()) failure_ = error;
+  }
+
+  Fraction checked_share(int done, int all) const {
+    if (is_started())
+      throw Error(Code::invalid_argument, "ready: the plan is started; wait for it first");
+    if (done < 0 || done >= all) {
+      throw Error(Code::invalid_argument,
+                  fmt::format("ready: `done` is {} and `all` is {}, but it needs 0 <= done < all; "
+                              "start marks the last part",
+                              done, all));
+    }
+    const Fraction share{static_cast<std::uint32_t>(done), static_cast<std::uint32_t>(all)};
+    if (!request_ || !(share < ready_)) return share;
+    throw Error(Code::invalid_argument,
+                fmt::format("ready: {} of {} is less than the {} of {} that this step has marked",
+                            done, all, ready_.done, ready_.all));
+  }
+
+  void check_callable() const {
     session_.check_not_forked();
     check_not_failed();
     if (use_ == Use::once)
       throw Error(Code::invalid_argument, "a plan from Team::start runs only once");
+  }
+
+  void check_usable() {
+    check_callable();
     if (find_allocations() != allocations_)
       throw Error(Code::invalid_argument, "a buffer of this plan has been freed");
     if (schedule_.packs() || !schedule_.may_share_pages()) return;
@@ -150,6 +190,7 @@ class Plan::State {
     vote_.id.step = steps_ + 1;
     request_.emplace(session_, call, *team_->membership(), vote_, &schedule_);
     request_->expect_farewells();
+    ready_ = {};
   }
 
   /// A member that starts the next step gets a mismatch, and does not wait for this one.
@@ -199,6 +240,7 @@ class Plan::State {
   Use use_;
   std::uint64_t steps_ = 0;
   std::optional<Request> request_;
+  Fraction ready_;  ///< Of the request's step.
   /// For good: the job is over, or a member has destroyed the plan.
   std::optional<Error> failure_;
   bool was_cut_short_ = false;  ///< The job is over, and a hook threw or an Error found no memory.
@@ -244,6 +286,7 @@ Plan::~Plan() {
 }
 
 void Plan::release() { live(state_).release(); }
+void Plan::ready(int done, int all) { live(state_).ready(done, all); }
 void Plan::start() { live(state_).start(); }
 bool Plan::test() { return live(state_).test(); }
 void Plan::wait() { live(state_).wait(); }

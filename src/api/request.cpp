@@ -48,6 +48,11 @@ Request::Request(Session& session, Session::Call& call, const Membership& team,
         return call.steps().open(vote, schedule);
       })) {}
 
+void Request::mark_ready(Session::Call& call, Fraction ready) {
+  call.aborting_without_heap(
+      [&] { call.steps().mark_ready(step_, ready, call.one_sided().mark()); });
+}
+
 void Request::start(Session::Call& call, Bytes values) {
   is_started_ = true;
   call.aborting_without_heap(

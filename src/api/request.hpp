@@ -18,6 +18,8 @@ class Request {
   Request(Session& session, Session::Call& call, const Membership& team, const VoteHeader& vote,
           const Schedule* schedule = nullptr);
 
+  /// Before start(). `ready` is more than before, and less than all.
+  void mark_ready(Session::Call& call, Fraction ready);
   /// Does not wait, not even for the one-sided operations that must land first.
   void start(Session::Call& call, Bytes values = {});
   void hold_while(std::function<bool(Time)> is_held) { step_.hold_while(std::move(is_held)); }

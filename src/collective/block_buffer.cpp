@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/copy.hpp"
 #include "base/device_memory.hpp"
@@ -93,19 +94,29 @@ std::span<std::byte> BlockBuffer::copy_of(std::uint32_t member) const {
   return {copy_.data() + block.offset, block.bytes};
 }
 
-void BlockBuffer::fill_copy(std::uint64_t& done, std::uint64_t bytes, bool is_bulk) const {
-  const std::uint64_t end = std::min(done + bytes, copy_bytes_);
-  const std::vector<Extent>& blocks = copied_.uneven;
-  if (blocks.empty() && done < end) read(done, {copy_.data() + done, end - done}, is_bulk);
-  const auto end_of = [](const Extent& block) { return block.offset + block.bytes; };
-  for (auto next = std::ranges::upper_bound(blocks, done, {}, end_of);
-       next != blocks.end() && done < end; ++next) {
-    const Extent source = side_.of(side_.blocks.first + (next - blocks.begin()));
-    const std::span into(copy_.data() + done, std::min(end_of(*next), end) - done);
-    if (!into.empty()) read(source.offset + (done - next->offset), into, is_bulk);
+void BlockBuffer::fill_copy(std::uint64_t& done, const BlockPart& part, std::uint64_t bytes,
+                            bool is_bulk) const {
+  const auto fill = [&](std::uint64_t from, std::uint64_t most) {
+    const std::span into(copy_.data() + done, std::min(most, bytes));
+    if (!into.empty()) read(from, into, is_bulk);
     done += into.size();
+    bytes -= into.size();
+  };
+  const Blocks& blocks = copied_.blocks;
+  if (copied_.uneven.empty() && part.is_whole()) return fill(done, copy_bytes_ - done);
+  const auto end_of = [&](std::uint32_t member) {
+    return copied_.of(member).offset + copied_.of(member).bytes;
+  };
+  const auto members = std::views::iota(blocks.first, blocks.first + blocks.count);
+  for (auto next = std::ranges::upper_bound(members, done, {}, end_of);
+       done < copy_bytes_ && bytes != 0; ++next) {
+    const Extent block = copied_.of(*next);
+    const Extent wanted = part.of(block.bytes);
+    const std::uint64_t end = block.offset + wanted.offset + wanted.bytes;
+    done = std::max(done, block.offset + wanted.offset);
+    fill(side_.of(*next).offset + (done - block.offset), end - done);
+    if (done == end) done = end_of(*next);
   }
-  done = end;
 }
 
 const BlockBuffer::Shown& BlockBuffer::show_copy() {

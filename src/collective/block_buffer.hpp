@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/block_part.hpp"
 #include "collective/footprint.hpp"
 #include "collective/lent_pages.hpp"
 
@@ -59,8 +60,10 @@ class BlockBuffer final : public Lendable {
   std::uint64_t copy_bytes() const { return copy_bytes_; }
   /// Empty unless the copy has that block.
   std::span<std::byte> copy_of(std::uint32_t member) const;
-  /// Fills at most so many `bytes` of the copy, from `done` on, and moves that on.
-  void fill_copy(std::uint64_t& done, std::uint64_t bytes, bool is_bulk) const;
+  /// Fills at most so many `bytes` of the copy with that `part` of its blocks, from `done` on,
+  /// and moves that on.
+  void fill_copy(std::uint64_t& done, const BlockPart& part, std::uint64_t bytes,
+                 bool is_bulk) const;
 
   const Shown& show_copy();
   /// Lends the buffer, unless it is_shared().

@@ -6,20 +6,21 @@
 
 namespace landfall {
 
-/// Has the node's lanes move the rank's blocks, by three orders: open, write and close.
+/// Has the node's lanes move the rank's blocks, by orders to open, to write each part and to close.
 class LaneMover final : public Mover {
  public:
-  LaneMover(const StepParts& parts, const Membership& team, const Schedule& schedule,
-            RegionId region)
-      : orders_(parts.orders), team_(team), list_(schedule.block_list()), region_(region) {
+  LaneMover(const StepParts& parts, const Schedule& schedule, RegionId region)
+      : orders_(parts.orders), list_(schedule.block_list()), region_(region) {
     list_.landed().store(0);
     BlockOrder order = list_.to_open();
     order.is_bulk = parts.is_bulk(schedule.receive_bytes());
     post(order);
   }
 
-  void on_ready(int index) override {
-    if (index == team_.index() && list_.to_write().lanes != 0) post(list_.to_write());
+  void send_own(const BlockPart& part) override {
+    BlockOrder order = list_.to_write();
+    order.part = part;
+    if (order.lanes != 0) post(order);
   }
   bool has_landed() const override { return list_.landed().load() >= list_.to_open().bytes; }
 
@@ -37,7 +38,6 @@ class LaneMover final : public Mover {
   }
 
   OrderWriter& orders_;
-  const Membership& team_;
   const BlockList& list_;
   RegionId region_;
   BlockOrder closing_;

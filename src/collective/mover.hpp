@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/block_part.hpp"
 #include "base/time.hpp"
 #include "transport/transport.hpp"
 
@@ -13,8 +14,10 @@ class Mover {
   Mover& operator=(const Mover&) = delete;
   virtual ~Mover() = default;
 
-  /// The blocks of this neighbour, or of the rank itself, may be read from now on.
-  virtual void on_ready(int index) = 0;
+  /// Sends that part of the rank's own blocks. Parts follow each other without a gap.
+  virtual void send_own(const BlockPart& part) = 0;
+  /// The blocks of this neighbour, or of the rank itself, may be carried from now on.
+  virtual void carry(int /*index*/) {}
   virtual void advance(bool /*all_are_ready*/, Time /*now*/) {}
   /// When advance() next has something to do unprompted.
   virtual Time deadline() const { return kNever; }

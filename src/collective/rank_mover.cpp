@@ -4,14 +4,12 @@
 
 namespace landfall {
 
-RankMover::RankMover(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
-                     Sources& sources, const StepId& id, RegionId region)
+RankMover::RankMover(const StepParts& parts, const Membership& team, const Schedule& schedule,
+                     Sources& sources, RegionId region)
     : parts_(parts),
-      neighbours_(neighbours),
-      team_(neighbours.team()),
+      team_(team),
       schedule_(schedule),
       sources_(sources),
-      id_(id),
       region_(region),
       patience_(parts.node.job.sweep(team_.nodes() - 1)) {
   parts.transport.open(region, 0, 1, *this);
@@ -36,14 +34,6 @@ bool RankMover::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
   return true;
 }
 
-void RankMover::on_ready(int index) {
-  if (!neighbours_.reached(index, &Slot::entered, id_)->sends_own) {
-    gathered_.push_back(index);
-  } else if (index == team_.index()) {
-    send(index, team_.remote());
-  }
-}
-
 /// A short train costs as much as a full one, so stragglers get about the time that sending takes.
 void RankMover::advance(bool all_are_ready, Time now) {
   if (gathered_.empty()) return;
@@ -55,14 +45,16 @@ void RankMover::advance(bool all_are_ready, Time now) {
   patience_ = std::min(2 * patience_, parts_.node.job.small_step());
 }
 
-void RankMover::send(int index, Membership::Members targets) {
+void RankMover::send(int index, Membership::Members targets, const BlockPart& part) {
   const int source = team_.neighbours()[index];
   for (const int target : targets) {
     const auto [block, reader] = sources_.block_of(index, target);
     if (!schedule_.crosses(source, target, block.size())) continue;
     if (schedule_.driver_of(block.size()) != Driver::ranks) continue;
-    parts_.transport.write(
-        region_, {team_.members()[target], 0, static_cast<std::uint32_t>(source), block, reader});
+    const auto [offset, bytes] = part.of(block.size());
+    if (bytes == 0) continue;
+    parts_.transport.write(region_, {team_.members()[target], 0, static_cast<std::uint32_t>(source),
+                                     block.subspan(offset, bytes), reader, offset});
   }
 }
 

@@ -11,10 +11,11 @@ namespace landfall {
 /// It may write past the cache, so call finish_streaming() after each read of the socket.
 class RankMover final : public Mover, private Region {
  public:
-  RankMover(const StepParts& parts, Neighbourhood& neighbours, const Schedule& schedule,
-            Sources& sources, const StepId& id, RegionId region);
+  RankMover(const StepParts& parts, const Membership& team, const Schedule& schedule,
+            Sources& sources, RegionId region);
 
-  void on_ready(int index) override;
+  void send_own(const BlockPart& part) override { send(team_.index(), team_.remote(), part); }
+  void carry(int index) override { gathered_.push_back(index); }
   void advance(bool all_are_ready, Time now) override;
   Time deadline() const override { return carry_at_; }
   bool has_landed() const override { return landed_ == schedule_.socket_bytes(); }
@@ -22,14 +23,12 @@ class RankMover final : public Mover, private Region {
 
  private:
   bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
-  void send(int index, Membership::Members targets);
+  void send(int index, Membership::Members targets, const BlockPart& part = {});
 
   const StepParts& parts_;
-  Neighbourhood& neighbours_;
   const Membership& team_;
   const Schedule& schedule_;
   Sources& sources_;
-  StepId id_;
   RegionId region_;
 
   std::vector<int> gathered_;  ///< Neighbours whose blocks wait for the others', to fill trains.

@@ -28,6 +28,7 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
     : team_(team),
       memory_(memory),
       shape_(shape_of(exchange, team.member(), team.size())),
+      element_bytes_(exchange.element_bytes),
       is_shared_(shares_blocks(exchange.pattern)),
       is_from_root_(is_from_root(exchange.pattern)),
       send_(memory, shape_.send, source_of(exchange), Use::read, shape_.arguments.operation),
@@ -177,22 +178,27 @@ void Schedule::list_blocks() {
   block_list_->set_ordinary(for_lanes_->is_lent, landing_->is_lent);
 }
 
-bool Schedule::stage(std::uint64_t& done) const {
+bool Schedule::stage(std::uint64_t& done, Fraction sent) const {
   const LentPages& pages = send_.lent_pages();
   pages.fault_in(memory_, done);
   if (done < pages.bytes()) return false;
   if (packs_late()) return true;
   std::uint64_t copied = done - pages.bytes();
-  pack(copied);
+  pack(copied, rest_from(sent));
   done = pages.bytes() + copied;
   return copied == send_.copy_bytes();
 }
 
+bool Schedule::stage_early(std::uint64_t& done, const BlockPart& part) const {
+  pack(done, part);
+  return done == send_.copy_bytes();
+}
+
 bool Schedule::packs_late() const { return sends_symmetric_ && send_.copy_bytes() != 0; }
 
-bool Schedule::pack(std::uint64_t& done) const {
+bool Schedule::pack(std::uint64_t& done, const BlockPart& part) const {
   if (done == send_.copy_bytes()) return false;
-  send_.fill_copy(done, kCopyBytesPerPass, memory_.is_bulk(send_.copy_bytes()));
+  send_.fill_copy(done, part, kCopyBytesPerPass, memory_.is_bulk(send_.copy_bytes()));
   return true;
 }
 

@@ -24,8 +24,15 @@ class Schedule {
   /// Nothing may land before these are faulted in.
   const LentPages& lent_receive() const { return receive_.lent_pages(); }
   /// Faults in or copies a part of the blocks to be sent, from `done` on, and moves that on. True
-  /// once nothing is left, and the step may enter.
-  bool stage(std::uint64_t& done) const;
+  /// once nothing is left, and the step may enter. What was `sent` early needs no copy.
+  bool stage(std::uint64_t& done, Fraction sent = {}) const;
+  /// The same for a part that leaves early. The program has just written it, so it needs no faults.
+  bool stage_early(std::uint64_t& done, const BlockPart& part) const;
+  /// Whether parts may leave before the step is entered. Others' puts could pass them in a
+  /// symmetric buffer, and a step in place has no open region until then.
+  bool may_send_early() const { return sent_bytes() != 0 && !awaits_entry() && !packs_; }
+  BlockPart part(Fraction from, Fraction to) const { return {from, to, element_bytes_}; }
+  BlockPart rest_from(Fraction from) const { return part(from, {1, 1}); }
   /// Whether blocks land where others are sent from, and so only once those have been copied.
   bool packs() const { return packs_; }
   /// Whether `receive` may now be a second mapping of `send`. It asks Linux.
@@ -33,7 +40,7 @@ class Schedule {
   /// Other members' puts can reach `send`, so its copy is left to pack(), once all have entered.
   bool packs_late() const;
   /// Copies a part, from `done` on, and moves that on. False if nothing was left.
-  bool pack(std::uint64_t& done) const;
+  bool pack(std::uint64_t& done, const BlockPart& part = {}) const;
 
   const Shape& shape() const { return shape_; }
   const BlockBuffer& send() const { return send_; }
@@ -112,6 +119,7 @@ class Schedule {
   const Membership& team_;
   NodeMemory& memory_;
   Shape shape_;
+  std::uint64_t element_bytes_;
   bool is_shared_;
   bool is_from_root_;
   BlockBuffer send_;

@@ -28,11 +28,18 @@ Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& 
   if (neighbours.team().index() == 0) leader_.emplace(parts, neighbours, vote.id, inbox);
 }
 
+void Step::mark_ready(Fraction ready, std::uint64_t mark) {
+  LANDFALL_ASSERT(state_ == State::released && ready_ < ready && ready.done < ready.all);
+  ready_ = ready;
+  ready_mark_ = mark;
+}
+
 void Step::start(Bytes values, std::uint64_t mark, Time now) {
   LANDFALL_ASSERT(state_ == State::released && values.size() <= kMaxVoteValues);
   vote_.values.assign(values.begin(), values.end());
   vote_.header.value_bytes = static_cast<std::uint16_t>(values.size());
   mark_ = mark;
+  staged_ = 0;  // An early part may be half copied.
   started_at_ = now;
   state_ = State::started;
 }
@@ -42,11 +49,37 @@ bool Step::prepare(Time now, bool may_stage) {
   bool worked = !is_held_ && state_ == State::started && parts_.is_flushed(mark_);
   if (lacks_pages() && may_stage) schedule_->lent_receive().fault_in(parts_.memory, faulted_in_);
   if (lacks_pages()) return true;
-  if (worked && (schedule_ == nullptr || (may_stage && schedule_->stage(staged_)))) enter(now);
+  if (worked && (schedule_ == nullptr || (may_stage && schedule_->stage(staged_, sent()))))
+    enter(now);
   worked |= state_ >= State::entered && learn_entry();
   if (!transfer_ && !has_stopped_ && may_open())
     transfer_.emplace(parts_, neighbours_, *schedule_, id(), region_);
-  return worked;
+  return send_early(may_stage) || worked;
+}
+
+bool Step::has_unsent_part() const {
+  return state_ == State::released && sent() < ready_ && !has_stopped_ &&
+         schedule_->may_send_early();
+}
+
+bool Step::send_early(bool may_stage) {
+  if (!has_unsent_part() || !transfer_) return false;
+  if (!(sent() < leaving_)) {
+    if (!parts_.is_flushed(ready_mark_)) return false;
+    leaving_ = ready_;
+  }
+  const BlockPart part = schedule_->part(sent(), leaving_);
+  if (!may_stage || !schedule_->stage_early(staged_, part)) return true;
+  staged_ = 0;
+  // P6: these bytes may hold up another step's vote.
+  outflow_.set(parts_.node.status.outflow, static_cast<std::int64_t>(schedule_->sent_bytes()));
+  transfer_->send_early(part);
+  return true;
+}
+
+void Step::withdraw() {
+  stop(Closing::cancel);
+  outflow_.set(parts_.node.status.outflow, 0);
 }
 
 bool Step::advance(Time now, bool may_stage) {
@@ -87,7 +120,8 @@ void Step::enter(Time now) {
     parts_.memory.loans().publish();
     slot.send = schedule_->shown_send().blocks;
     slot.lends_send = schedule_->shown_send().is_lent;
-    slot.sends_own = schedule_->sends_own();
+    // Carriers take only whole blocks.
+    slot.sends_own = schedule_->sends_own() || sent().done != 0;
     slot.packs_late = schedule_->packs_late();
     slot.awaits_entry = schedule_->awaits_entry();
   }

@@ -16,10 +16,13 @@ namespace landfall {
 ///
 /// The rank's earlier one-sided operations may have their local ends in the step's buffers. So the
 /// step neither stages nor opens its region before they have landed.
+///
+/// A released step may send the first part of each block. No block is whole before its source has
+/// entered, so blocks still show who has.
 class Step {
  public:
   enum class State {
-    released,  ///< Blocks may land.
+    released,  ///< Blocks may land, and what is marked ready may leave.
     started,   ///< It waits for the rank's one-sided operations, and then stages its blocks.
     entered,   ///< Blocks move.
     voted,
@@ -31,6 +34,9 @@ class Step {
   Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& vote,
        const Schedule* schedule, const std::vector<VoteMessage>& inbox);
 
+  /// While it is released: so much of each block, which is not all, may leave once all one-sided
+  /// operations up to `mark` have landed.
+  void mark_ready(Fraction ready, std::uint64_t mark);
   /// It enters once all one-sided operations up to `mark` have landed.
   void start(Bytes values, std::uint64_t mark, Time now);
   /// For a step in the background, which then does not enter while `is_held` says so.
@@ -43,7 +49,7 @@ class Step {
   bool prepare(Time now, bool may_stage);
   bool copy() { return transfer_ ? transfer_->copy() : pack(); }
   /// For a step that was never started. It may be closed once has_given_back().
-  void withdraw() { stop(Closing::cancel); }
+  void withdraw();
   /// Whether a step that has stopped has left its buffers for good.
   bool has_given_back() const { return !transfer_ || transfer_->is_closed(); }
   /// In place of advance() and copy(), once the node has halted.
@@ -72,6 +78,10 @@ class Step {
   bool lacks_pages() const {
     return schedule_ != nullptr && !has_stopped_ && faulted_in_ < schedule_->lent_receive().bytes();
   }
+  /// Whether it has nothing to do until it is started, or more is ready.
+  bool is_idle() const { return state_ == State::released && !lacks_pages() && !has_unsent_part(); }
+  /// Whether the program has left it some of the send area.
+  bool holds_send() const { return state_ != State::released || ready_.done != 0; }
   bool knows_all_entered() const { return all_entered_; }
   Time deadline() const {
     return std::min(leader_ ? leader_->deadline() : kNever,
@@ -92,6 +102,9 @@ class Step {
   bool is_packed() const;
   bool may_open() const;
   bool pack();
+  Fraction sent() const { return transfer_ ? transfer_->sent() : Fraction{}; }
+  bool has_unsent_part() const;
+  bool send_early(bool may_stage);
   void enter(Time now);
   void wake_readers();
   bool learn_entry();
@@ -113,6 +126,9 @@ class Step {
 
   State state_ = State::released;
   std::uint64_t mark_ = UINT64_MAX;
+  Fraction ready_;
+  std::uint64_t ready_mark_ = 0;
+  Fraction leaving_;  ///< What is ready, and has nothing to wait for but its copy.
   std::uint64_t faulted_in_ = 0;
   std::uint64_t staged_ = 0;
   std::uint64_t packed_ = 0;

@@ -21,7 +21,7 @@ bool any_touches(const Node& node, const auto& steps, const auto& addresses, con
   return std::ranges::any_of(steps, [&](const auto& step) {
     if (!overlap(step.writes, hull) && !overlap(step.reads, hull)) return false;
     return meet(node, step->schedule()->writes(), addresses) ||
-           ((counts_later_reads || step->state() != Step::State::released) &&
+           ((counts_later_reads || step->holds_send()) &&
             meet(node, step->schedule()->reads(), addresses));
   });
 }
@@ -55,9 +55,18 @@ Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
   return step;
 }
 
+void Steps::mark_ready(Step& step, Fraction ready, std::uint64_t mark) {
+  step.mark_ready(ready, mark);
+  wake(step);
+}
+
 void Steps::start(Step& step, Bytes values, std::uint64_t mark, Time now) {
   step.start(values, mark, now);
   has_started_on_socket_ |= step.is_driven_by(Driver::ranks);
+  wake(step);
+}
+
+void Steps::wake(const Step& step) {
   Context& context = contexts_.at(step.vote().id.context);
   if (!context.is_parked) return;
   set_parked(context, false);
@@ -164,8 +173,7 @@ bool Steps::advance(Time now) {
       share_pass([&](Step& step, bool may_copy) { return step.advance(now, may_copy); });
   std::erase_if(active_, [&](Context* context) {
     const std::list<Step>& steps = context->undecided;
-    set_parked(*context, steps.size() == 1 && steps.front().state() == Step::State::released &&
-                             !steps.front().lacks_pages());
+    set_parked(*context, steps.size() == 1 && steps.front().is_idle());
     return context->is_parked;
   });
   return worked;
@@ -216,6 +224,13 @@ bool Steps::uses(const Footprint& footprint) const {
 
 bool Steps::needs(const Extent& extent) const {
   return any_touches(parts_.node, with_blocks_, extent, extent, true);
+}
+
+bool Steps::sends_early_from(const Extent& addresses) const {
+  return std::ranges::any_of(with_blocks_, [&](const WithBlocks& step) {
+    return overlap(step.reads, addresses) && step->state() == Step::State::released &&
+           step->holds_send() && meet(parts_.node, step->schedule()->reads(), addresses);
+  });
 }
 
 bool Steps::has_started_step() const {

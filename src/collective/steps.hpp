@@ -21,7 +21,8 @@ class Steps {
   /// Gives up the receive area, and throws if another step uses it. `vote` has the step's id and
   /// arguments. `schedule` is null for a step that only votes, and otherwise lasts until close().
   Step& open(const VoteHeader& vote, const Schedule* schedule = nullptr);
-  /// See Step::start.
+  // See those of Step.
+  void mark_ready(Step& step, Fraction ready, std::uint64_t mark);
   void start(Step& step, Bytes values, std::uint64_t mark, Time now);
   /// Throws if the send area lies under an open region.
   void check_send(const Schedule& schedule) const;
@@ -73,6 +74,8 @@ class Steps {
   bool uses(const Footprint& footprint) const;
   /// Likewise, or a released step will read them once it starts.
   bool needs(const Extent& extent) const;
+  /// Whether they are in the send area of a step that is marked ready, and not yet started.
+  bool sends_early_from(const Extent& addresses) const;
   bool has_started_step() const;
   /// Whether this rank stages a step, or all members have entered one that is not yet decided.
   bool moves_blocks() const;
@@ -104,6 +107,7 @@ class Steps {
   bool advance(std::vector<Context*>& contexts, const std::function<bool(Step&)>& action);
   bool share_pass(const std::function<bool(Step&, bool may_copy)>& action);
   void set_parked(Context& context, bool is_parked);
+  void wake(const Step& step);
   void erase(std::uint64_t context);
 
   StepParts parts_;
@@ -112,7 +116,7 @@ class Steps {
   std::unordered_map<std::uint64_t, Context> contexts_;
   std::vector<Context*> active_;
   std::vector<Context*> background_;
-  // Once a released step has opened its region, it is in neither until it starts, so that a pass
+  // Once a released step has opened its region, it is in neither while it is idle, so that a pass
   // costs the same however many plans are released.
   std::size_t parked_on_socket_ = 0;
   std::vector<WithBlocks> with_blocks_;  ///< In no order. Each step has its place.

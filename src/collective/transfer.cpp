@@ -40,16 +40,22 @@ Transfer::Transfer(const StepParts& parts, Neighbourhood& neighbours, const Sche
       return index != team_.index() &&
              schedule.receive().block(team_.neighbours()[index]).bytes == 0;
     });
-    mover_ = std::make_unique<LaneMover>(parts, team_, schedule, region);
+    mover_ = std::make_unique<LaneMover>(parts, schedule, region);
   }
   if (team_.nodes() == 1 || (mover_ && !schedule.has_both_drivers())) return;
   std::unique_ptr<Mover> own =
-      std::make_unique<RankMover>(parts, neighbours, schedule, sources_, id, region);
+      std::make_unique<RankMover>(parts, team_, schedule, sources_, region);
   mover_ = mover_ ? std::make_unique<TwoMovers>(std::move(mover_), std::move(own)) : std::move(own);
 }
 
 void Transfer::close(Closing closing) {
   if (std::exchange(is_open_, false) && mover_) mover_->close(closing);
+}
+
+void Transfer::send_early(const BlockPart& part) {
+  parts_.memory.loans().publish();
+  mover_->send_own(part);
+  sent_ = part.to;
 }
 
 bool Transfer::advance(bool all_entered, Time now) {
@@ -99,7 +105,12 @@ bool Transfer::take_neighbour(int index, bool all_entered) {
   }
   if (source != team_.member() || !schedule_.shape().skips_self)
     note_copy(source, sources_.block_of(index, team_.member()));
-  if (mover_) mover_->on_ready(index);
+  if (!mover_) return true;
+  if (!neighbours_.reached(index, &Slot::entered, id_)->sends_own) {
+    mover_->carry(index);
+  } else if (source == team_.member()) {
+    mover_->send_own(schedule_.rest_from(sent_));
+  }
   return true;
 }
 

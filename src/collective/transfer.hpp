@@ -16,6 +16,9 @@ class Transfer {
   Transfer& operator=(const Transfer&) = delete;
   ~Transfer() { close(Closing::cancel); }
 
+  /// For a rank that has yet to enter. `part` begins at sent(), and goes only to other nodes.
+  void send_early(const BlockPart& part);
+  Fraction sent() const { return sent_; }
   /// For a rank that has entered. Takes up the blocks of neighbours that have become ready.
   bool advance(bool all_entered, Time now);
   /// When advance() next has something to do unprompted.
@@ -59,6 +62,7 @@ class Transfer {
 
   std::vector<int> unseen_;   ///< Neighbours whose blocks are not ready yet.
   std::vector<int> proxies_;  ///< Those whose shared blocks from other nodes are not.
+  Fraction sent_;
   Queue<Copy> copies_;
   std::uint64_t copied_ = 0;
   std::vector<std::byte> between_;  ///< Holds what a reader cannot write straight to its place.

@@ -7,15 +7,15 @@
 namespace landfall {
 
 /// For a step whose small blocks the lanes move, while the rank moves the large ones. The rank has
-/// no neighbours then, so neither mover has anything to advance.
+/// no neighbours then, so neither mover has anything to carry.
 class TwoMovers final : public Mover {
  public:
   TwoMovers(std::unique_ptr<Mover> first, std::unique_ptr<Mover> second)
       : first_(std::move(first)), second_(std::move(second)) {}
 
-  void on_ready(int index) override {
-    first_->on_ready(index);
-    second_->on_ready(index);
+  void send_own(const BlockPart& part) override {
+    first_->send_own(part);
+    second_->send_own(part);
   }
   bool has_landed() const override { return first_->has_landed() && second_->has_landed(); }
   void close(Closing closing) override {

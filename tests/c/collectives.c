@@ -183,6 +183,10 @@ void test_plans(lf_job* job) {
     for (int peer = 0; peer < kRanks; ++peer) send[peer] = from_to(rank, peer) + step;
     OK(lf_plan_release(plans[0]));
     FAILS(lf_free(job, receive), LF_INVALID_ARGUMENT, "plan");
+    if (step % 2 == 0) {
+      for (int i = 0; i < 3; ++i) OK(lf_plan_ready(plans[i], 1, 2));
+      FAILS(lf_plan_ready(plans[0], 1, 3), LF_INVALID_ARGUMENT, "less than the 1 of 2");
+    }
     for (int i = 0; i < 3; ++i) OK(lf_plan_start(plans[i]));
     OK(lf_plan_wait(plans[2]));
     OK(lf_plan_wait(plans[1]));

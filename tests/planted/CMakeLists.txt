@@ -187,6 +187,14 @@ set_property(TEST planted.lands_on_blocks_yet_to_be_sent APPEND PROPERTY LABELS 
 plant(never_unpacks CAUGHT_AS "P[15]" SUITES entangled EDITS
       collective/transfer.cpp "schedule_.receive().copy_bytes() != 0" "false")
 
+# Parts that leave before their step is started.
+
+plant(sends_more_than_is_ready CAUGHT_AS "P[15]" SUITES ready EDITS
+      collective/step.cpp "leaving_ = ready_" "leaving_ = {ready_.done * 2 + 1, ready_.all * 2}")
+
+plant(early_part_is_not_copied CAUGHT_AS "P[15]" SUITES ready EDITS
+      collective/schedule.cpp "  pack(done, part)" "  done = send_.copy_bytes()")
+
 # Memory that returns to its owner, and steps that are cancelled.
 
 plant(resending_lane_is_not_awaited CAUGHT_AS "P2: a lane reads" SUITES stalled_lanes EDITS

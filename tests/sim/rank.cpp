@@ -162,6 +162,9 @@ bool Rank::attempt(const Instruction& instruction) {
     case Type::open:
       open(call);
       return true;
+    case Type::ready:
+      mark_ready(call, {static_cast<std::uint32_t>(instruction.value), Instruction::kShares});
+      return true;
     case Type::start:
       start(call);
       return true;

@@ -60,6 +60,7 @@ class Rank {
     std::unique_ptr<Schedule> schedule;
     Step* step;
     int member;
+    Fraction ready = {};
   };
 
   void run_library();
@@ -89,6 +90,7 @@ class Rank {
   const Membership& team_with_other_driver(int call);
   std::unique_ptr<Schedule> schedule_step(int call, const Part& part);
   void open(int call);
+  void mark_ready(int call, Fraction share);
   void start(int call);
   bool conclude(int call);
   bool withdraw(int call);

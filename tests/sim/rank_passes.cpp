@@ -86,6 +86,7 @@ void Rank::check_sources(std::span<const Outgoing> datagrams) const {
   if (steps_.has_started_step()) return;
   for (const Outgoing& datagram : datagrams) {
     if (!overlap(extent_of(datagram.payload), extent_of(memory_))) continue;
+    if (steps_.sends_early_from(extent_of(datagram.payload))) continue;
     throw Violation("P2: rank {} sends from its buffer after the step", rank_);
   }
 }

@@ -75,6 +75,14 @@ void Rank::open(int call) {
   on_enter(call);
 }
 
+void Rank::mark_ready(int call, Fraction share) {
+  Request& request = requests_.at(call);
+  judges_.steps.on_ready(call, request.member, share);
+  if (request.ready < share)
+    steps_.mark_ready(*request.step, request.ready = share, one_sided_.mark());
+  wake_worker();
+}
+
 void Rank::start(int call) {
   const Request& request = requests_.at(call);
   if (!request.schedule) return;  // A dissenter's barrier.

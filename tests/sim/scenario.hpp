@@ -174,6 +174,9 @@ struct Scenario {
   /// Most buffers are in ordinary memory, and most of those are lent.
   bool lends_pages = false;
 
+  /// Most rounds run plans, whose members mark parts of their blocks ready before they start.
+  bool marks_ready = false;
+
   int rails = 1;
   bool has_many_paths = false;
   bool is_bonded = false;  ///< Two links lead into each card, and a hash of the flow picks one.

@@ -84,7 +84,7 @@ class Writer {
         break;
     }
     if (dice_.chance(0.35)) write_letters();
-    if (dice_.chance(0.3)) return run_plans();
+    if (dice_.chance(scenario_.marks_ready ? 0.8 : 0.3)) return run_plans();
     any_blocking_call();
   }
 
@@ -501,6 +501,7 @@ class Writer {
     for (const int rank : team) {
       const bool quits = rank == quitter || dice_.chance(share);
       if (!quits || dice_.chance(0.5)) open_plan(plan, rank);
+      if (scenario_.marks_ready && dice_.chance(0.7)) mark_ready(plan, rank, 0, 1);
       maybe_think(rank);
       if (quits && plan.is_open[rank]) emit(rank, Type::withdraw, index);
       if (quits) emit(rank, Type::bid_farewell, index);
@@ -534,6 +535,27 @@ class Writer {
     plan.is_open[rank] = true;
   }
 
+  /// A few calls with shares that rise within that `half` of the `halves`, or stay.
+  void mark_ready(Plan& plan, int rank, int half, int halves) {
+    open_plan(plan, rank);
+    const std::uint64_t width = Instruction::kShares / halves;
+    for (std::uint64_t share = dice_.below(width); share < width; share += dice_.below(width)) {
+      emit(rank, Type::ready, plan.released, half * width + share);
+      if (dice_.chance(0.6)) emit(rank, Type::think, 0, dice_.scale(scenario_.longest_think / 1us));
+    }
+  }
+
+  /// Other calls come between those of ready(), and not every member makes any.
+  void mark_ready(const std::vector<Plan*>& plans) {
+    for (const int half : {0, 1}) {
+      in_any_order(plans, [&](Plan& plan, int rank) {
+        if (dice_.chance(0.7)) mark_ready(plan, rank, half, 2);
+      });
+      if (dice_.chance(0.2)) write_letters();
+      if (dice_.chance(0.2)) any_blocking_call();
+    }
+  }
+
   /// Visits the members of each plan, so that each rank meets its plans in an order of its own.
   template <class Visitor>
   void in_any_order(const std::vector<Plan*>& plans, Visitor visit) {
@@ -554,6 +576,7 @@ class Writer {
     }
     for (Plan* plan : active) reserve_step(*plan);
     for (const Plan* plan : active) guard_touches(plan->released);
+    if (scenario_.marks_ready) mark_ready(active);
     in_any_order(active, [&](Plan& plan, int rank) {
       if (is_entangled() && dice_.chance(0.5)) open_plan(plan, rank);
       emit_touches(plan.released, rank, true);

@@ -103,6 +103,7 @@ struct Instruction {
     fence_all,
     // The subject is a call.
     open,
+    ready,  ///< `value` is the share, in kShares.
     start,
     wait,
     poll,  ///< Waits by testing now and then.
@@ -124,6 +125,8 @@ struct Instruction {
     await_letter,
     chatter,  ///< Until the letter has come. `value` says which.
   };
+
+  static constexpr std::uint32_t kShares = 60;
 
   Type type = Type::think;
   int subject = 0;

@@ -76,15 +76,27 @@ const Part& StepJudge::on_open(int call, int member) {
 }
 
 void StepJudge::on_start(int call, int member) {
-  const int rank = rank_of(call, member);
-  Attendance& mine = attendance(call, member);
-  mine.earlier_puts = letters_.puts_of(rank);
+  attendance(call, member).earlier_puts = letters_.puts_of(rank_of(call, member));
   ++records_[call].starters;
+  on_ready(call, member, {1, 1});
+}
+
+void StepJudge::on_ready(int call, int member, Fraction share) {
+  const int rank = rank_of(call, member);
+  const std::vector<Block>& rows = attendance(call, member).part.send.blocks;
+  const std::uint64_t unit = script_.calls[call].unit;
+  std::map<int, std::uint64_t> left;  // By peer.
+  for (const Block& row : rows) left[row.peer] += row.contents.size();
+  for (auto& [peer, bytes] : left) {
+    if (share.done != share.all) bytes = bytes / unit * share.done / share.all * unit;
+  }
   Extent fed;
   for (const Touch& touch : script_.calls[call].touches) {
     if (touch.target == rank && touch.kind == Touch::Kind::feed) fed = touch.place;
   }
-  for (const Block& block : mine.part.send.blocks) {
+  for (Block block : rows) {
+    block.contents = block.contents.first(std::min(block.contents.size(), left[block.peer]));
+    left[block.peer] -= block.contents.size();
     for (const Block& mine_to_write : without(block, fed))
       write(rank, script_.calls[call].send_area, mine_to_write.offset, mine_to_write.contents);
   }

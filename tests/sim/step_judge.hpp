@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/block_part.hpp"
 #include "letter_judge.hpp"
 #include "pages.hpp"
 #include "part.hpp"
@@ -15,7 +16,9 @@ class StepJudge {
 
   /// The member gives up its receive area.
   const Part& on_open(int call, int member);
-  /// Fills the member's send area.
+  /// Fills that share of each block in the member's send area. The rest has an older step's bytes.
+  void on_ready(int call, int member, Fraction share);
+  /// Fills all of it.
   void on_start(int call, int member);
   void on_vote(int call, int member);
   void on_result(int call, int member, Result result, Bytes values = {});

@@ -847,6 +847,17 @@ void run_sliced_sums(std::uint64_t seed, Dice& dice, const Player& play) {
   });
 }
 
+/// The schedules of other suites, with plans that send parts of their blocks before they start.
+void run_ready(std::uint64_t seed, Dice& dice, const Player& play) {
+  const auto run = std::array{run_weather,          run_faults,        run_entangled,
+                              run_entangled_faults, run_stalled_lanes, run_fabric};
+  run[seed % run.size()](seed, dice, [&](Scenario scenario) {
+    scenario.marks_ready = true;
+    scenario.lends_pages = seed % 5 < 3;
+    return play(scenario);
+  });
+}
+
 /// Teams of one rank on each node exchange side by side.
 void run_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 9);
@@ -1192,6 +1203,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"spoilt_rings", 2000, run_spoilt_rings},
     {"calm_fabric", 2000, run_calm_fabric},
     {"lent_pages", 20'000, run_lent_pages},
+    {"ready", 20'000, run_ready},
     {"sliced_sums", 20'000, run_sliced_sums},
     {"pencils", 20'000, run_pencils},
     {"huge_pencils", 2000, run_huge_pencils},

@@ -5,7 +5,7 @@ add_executable(system_tests
   plans_test.cpp startup_test.cpp strays_test.cpp teams_test.cpp)
 target_sources(system_tests PRIVATE long_copies_test.cpp resize_test.cpp scarcity_test.cpp)
 target_sources(system_tests PRIVATE data_path_test.cpp held_up_test.cpp transfers_test.cpp)
-target_sources(system_tests PRIVATE ordinary_memory_test.cpp second_address_test.cpp)
+target_sources(system_tests PRIVATE ordinary_memory_test.cpp ready_test.cpp second_address_test.cpp)
 target_sources(system_tests PRIVATE copy_paths_test.cpp device_memory_test.cpp late_reader_test.cpp)
 target_sources(system_tests PRIVATE grids_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport fake_driver
@@ -45,6 +45,7 @@ add_system_test(calls.hostile.ranks Calls/*:Calls.APlan*:Calls.*InPlace:Calls.Bo
 foreach(driver lanes ranks)
   set(three_by_two "--nodes 3 --ranks-per-node 2 --driver ${driver}")
   add_system_test(misuse.${driver} Misuse.* "${three_by_two}")
+  add_system_test(Ready.${driver} Ready.* "${three_by_two}")
   add_system_test(DataPath.${driver} DataPath.* "${three_by_two}")
   add_system_test(FewSlices.${driver} FewSlices.* "--ranks-per-node 2,1,2,1,2 --driver ${driver} --grace 400s")
   foreach(suite Concurrency Endings LeavingAPlan Memory SecondAddress)

@@ -237,6 +237,41 @@ contains
     call check_error(stat, LF_INVALID_ARGUMENT, "plan is null")
   end subroutine
 
+  ! Each block is a box, whose slabs are the planes of the last dimension.
+  subroutine plans_in_slabs()
+    integer, parameter :: rows = 3000, planes = 6
+    integer(int64), pointer, contiguous :: send(:, :), receive(:, :)
+    integer :: counts(2, ranks), offsets(2, ranks), step, plane, peer, stat
+    type(lf_plan) :: plan
+
+    call lf_allocate(job, send, [rows * ranks, planes], symmetric=.false.)
+    call lf_allocate(job, receive, [rows * ranks, planes], symmetric=.false.)
+    counts = spread([rows, planes], 2, ranks)
+    offsets(1, :) = rows * peers
+    offsets(2, :) = 0
+    call lf_plan_alltoallv(world, send, lf_layout(counts, offsets), receive, &
+                           lf_layout(counts, offsets), plan)
+    do step = 1, 4
+      do plane = 1, planes
+        do peer = 0, ranks - 1
+          send(peer * rows + 1:(peer + 1) * rows, plane) = from_to(me, peer) + 10 * step + plane
+        end do
+        if (plane < planes) call lf_plan_ready(plan, plane, planes)
+      end do
+      call lf_plan_ready(plan, 1, planes, stat)
+      call check_error(stat, LF_INVALID_ARGUMENT, "less than the 5 of 6")
+      call lf_plan_start(plan)
+      call lf_plan_wait(plan)
+      do plane = 1, planes
+        do peer = 0, ranks - 1
+          call check(all(receive(peer * rows + 1:(peer + 1) * rows, plane) == &
+                         from_to(peer, me) + 10 * step + plane), "a slab")
+        end do
+      end do
+    end do
+    call lf_plan_free(plan)
+  end subroutine
+
   ! gfortran gives `prepare` a copy of a component, on the stack or from malloc.
   subroutine plans_in_procedures()
     type :: cell

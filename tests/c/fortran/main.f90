@@ -31,6 +31,7 @@ program fortran_api_test
       call reductions()
     case ("plans")
       call plans()
+      call plans_in_slabs()
     case ("plans_on_copies")
       call plans_in_procedures()
     case ("teams")

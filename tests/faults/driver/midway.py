@@ -21,6 +21,17 @@ IN_BULK = [
     "pause_engine_2s",
     "cut_2s",
 ]
+WHILE_STREAMED = [
+    "kill_rank",
+    "kill_engine",
+    "stop_node",
+    "throw",
+    "cut_link",
+    "wake_rank_late",
+    "two_faults",
+    "pause_engine_2s",
+    "cut_2s",
+]
 WHILE_LENT = ["kill_rank", "wake_rank_late"]
 WITHOUT_RIGHTS = ["kill_rank", "kill_engine", "wake_rank_late", "pause_rank_2s"]
 ON_EITHER_PATH = ["cut_node", "wake_node_late", "pause_engine_2s"]
@@ -52,6 +63,14 @@ def without_rights(scenario: Callable[[Trial], None], trial: Trial) -> None:
     lent(scenario, trial)
 
 
+def streamed(scenario: Callable[[Trial], None], trial: Trial) -> None:
+    """Ranks spend most of their time between two calls of a plan's ready()."""
+    setup = trial.setup
+    setup.ranks_per_node, setup.heap = trial.random.randint(1, 2), "96M"
+    setup.workload |= {"mix": "ready", "block": trial.random.choice(["32k", "512k"])}
+    scenario(trial)
+
+
 def withdraw(trial: Trial) -> None:
     """Some ranks destroy a released plan as its blocks land, and a rank is killed."""
     trial.setup.workload["mix"] = "withdraw"
@@ -63,7 +82,10 @@ def withdraw(trial: Trial) -> None:
 
 
 def trip(moment: str, trial: Trial) -> Fault:
-    """Stops a rank when only a part of a block of 1 MiB has reached it, or has come from it."""
+    """Stops a rank when only a part of a block of 1 MiB has reached it, or has come from it.
+
+    At the moment "ready" it stops itself between two calls of a plan's ready().
+    """
     setup = trial.setup
     setup.nodes, setup.ranks_per_node, setup.heap = 3, 2, "64M"
     trial.node = setup.seed % 3
@@ -74,8 +96,10 @@ def trip(moment: str, trial: Trial) -> Fault:
         "receive": (victim, stranger),
         "copy": (victim, neighbour),
         "being_copied": (neighbour, victim),
+        "ready": (victim, victim),
     }[moment]
-    setup.workload |= {"mix": "alltoall", "block": "1M", "act": "trip", "actor": target}
+    mix = "ready" if moment == "ready" else "alltoall"
+    setup.workload |= {"mix": mix, "block": "1M", "act": "trip", "actor": target}
     setup.workload |= {"source": source, "victim": victim}
     setup.workload["after"] = round(trial.random.uniform(0, 0.4), 3)
     trial.launch()
@@ -181,4 +205,10 @@ LENDING: dict[str, Callable[[Trial], None]] = {
     **{f"no_rights_{name}": partial(without_rights, ORIGINALS[name]) for name in WITHOUT_RIGHTS},
     **{f"lent_{name}": partial(lent, ORIGINALS[name]) for name in ON_EITHER_PATH},
     **{f"no_rights_{name}": partial(without_rights, ORIGINALS[name]) for name in ON_EITHER_PATH},
+}
+STREAMING: dict[str, Callable[[Trial], None]] = {
+    **{f"ready_{name}": partial(streamed, ORIGINALS[name]) for name in WHILE_STREAMED},
+    "pause_in_ready": partial(pause_midway, "ready"),
+    "wake_in_ready": partial(wake_midway, "ready"),
+    "lose_in_ready": partial(lose_midway, "ready"),
 }

@@ -30,6 +30,10 @@ Buffers::Pair Buffers::any(Draw& own, std::uint64_t step) const {
   return two_of(own.one_in(2) ? all.first(kSymmetric) : all, own);
 }
 
+Buffers::Pair Buffers::mostly_unreachable(Draw& own) const {
+  return two_of(std::span(areas_).subspan(own.one_in(6) ? 0 : kSymmetric), own);
+}
+
 Buffers::Pair Buffers::others(Pair pair, Draw& own) const {
   std::vector<Area*> rest(areas_.begin(), areas_.end());
   std::erase_if(rest, [&](Area* area) { return area == &pair.send || area == &pair.receive; });

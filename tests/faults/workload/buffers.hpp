@@ -23,6 +23,8 @@ class Buffers {
   /// Sometimes the same area twice. `step` is alike on all members: in some steps none of them uses
   /// symmetric memory, and in the others most do.
   Pair any(Draw& own, std::uint64_t step) const;
+  /// Seldom symmetric ones, whose blocks wait until all members have entered.
+  Pair mostly_unreachable(Draw& own) const;
   /// Two areas beside those of `pair`.
   Pair others(Pair pair, Draw& own) const;
   void verify(std::string_view check) const;

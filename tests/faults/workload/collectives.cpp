@@ -141,7 +141,27 @@ void Collectives::abandon_plan() {
   if (rank_->own().one_in(2)) rank_->history().call("release", [&] { plan.release(); });
 }
 
-void Collectives::withdraw_plan(Draw& shared) {
+void Collectives::stream_plan(Draw& shared, const std::function<void(Draw&)>& meanwhile) {
+  History& history = rank_->history();
+  Group& group = shared.one_in(2) ? rank_->world() : rank_->column();
+  const bool full = shared.one_in(2);
+  const Pattern pattern = shared.one_in(2) ? Pattern::alltoall : Shape::any_pattern(shared);
+  buffers_->verify("held");
+  const Shape shape(pattern, group.team.size(), rank_->block(), shared, full);
+  Transfer transfer(*rank_, group, shape, buffers_->mostly_unreachable(rank_->own()));
+  std::optional<landfall::Plan> plan;
+  history.call("plan", group.steps.advance(), [&] { plan = group.team.plan(transfer.exchange()); });
+  Sequence steps = rank_->new_sequence(group);
+  for (std::uint64_t left = shared.size(4); left > 0; --left) {
+    prepare_in_slabs(*rank_, *plan, transfer, steps.advance());
+    if (shared.one_in(3)) meanwhile(shared);
+    history.call("start", steps.current(), [&] { plan->start(); });
+    await_step(*rank_, *plan, transfer, steps.current());
+    transfer.consume();
+  }
+}
+
+void Collectives::withdraw_plan(Draw& shared, bool in_slabs) {
   constexpr std::uint64_t kLongestDelayMicroseconds = 20'000;
   History& history = rank_->history();
   Draw& own = rank_->own();
@@ -165,8 +185,12 @@ void Collectives::withdraw_plan(Draw& shared) {
     transfer.consume();
   }
 
-  transfer.prepare(steps.advance());
-  if (!own.one_in(4)) history.call("release", [&] { plan->release(); });
+  if (in_slabs) {
+    prepare_in_slabs(*rank_, *plan, transfer, steps.advance());
+  } else {
+    transfer.prepare(steps.advance());
+    if (!own.one_in(4)) history.call("release", [&] { plan->release(); });
+  }
   if (shared.one_in(2)) rank_->barrier(*group);
   const int place = (group->team.rank() + shared.member(members)) % members;
   const bool withdraws = static_cast<std::uint64_t>(place) < shared.size(members - 1);

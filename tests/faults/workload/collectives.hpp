@@ -26,7 +26,9 @@ class Collectives {
   /// A new plan, which some ranks release and nobody starts.
   void abandon_plan();
   /// A new plan, which after a few steps some members start and the others destroy.
-  void withdraw_plan(Draw& shared);
+  void withdraw_plan(Draw& shared, bool in_slabs = false);
+  /// A new plan, whose blocks are marked ready in slabs, with other calls before each start.
+  void stream_plan(Draw& shared, const std::function<void(Draw&)>& meanwhile);
   /// One rank disagrees about the sizes, the root or the pattern.
   void run_mismatch(Draw& shared);
   /// Allocates sizes that differ by rank, and frees them.

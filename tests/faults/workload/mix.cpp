@@ -47,6 +47,16 @@ std::vector<Mix::Round> Mix::make_deck() {
   if (options_->mix == "plans") return {8, [this](Draw&) { collectives_.abandon_plan(); }};
   if (options_->mix == "withdraw")
     return {[this](Draw& shared) { collectives_.withdraw_plan(shared); }};
+  if (options_->mix == "ready") {
+    const auto meanwhile = [this](Draw& shared) {
+      shared.one_in(2) ? rank_.barrier(rank_.world())
+                       : one_sided_.run_puts(static_cast<Notice>(shared.below(kNotices)), shared);
+    };
+    std::vector<Round> deck(
+        4, [=, this](Draw& shared) { collectives_.stream_plan(shared, meanwhile); });
+    deck.emplace_back([this](Draw& shared) { collectives_.withdraw_plan(shared, true); });
+    return deck;
+  }
   if (options_->mix == "far") {
     return {[this](Draw&) { one_sided_.run_beside_far_target(false); },
             [this](Draw&) { one_sided_.run_beside_far_target(true); }};

@@ -1,5 +1,6 @@
 #include "plans.hpp"
 
+#include <csignal>
 #include <thread>
 
 namespace workload {
@@ -9,6 +10,24 @@ using landfall::Pattern;
 void run_either_way(const landfall::Team& team, const landfall::Exchange& exchange, Draw& own) {
   if (own.one_in(4)) return team.start(exchange).wait();
   team.run(exchange);
+}
+
+void prepare_in_slabs(Rank& rank, landfall::Plan& plan, Transfer& transfer, Step step) {
+  constexpr std::uint64_t kLongestSlabMicroseconds = 8000;
+  const int slabs = static_cast<int>(rank.own().size(6));
+  for (int done = 1; done < slabs; ++done) {
+    transfer.prepare_slab(step, done - 1, slabs);
+    rank.history().call("ready", [&] { plan.ready(done, slabs); });
+    if (done + 1 < slabs && rank.due("trip")) {
+      rank.mark_acted();
+      rank.history().event("trip");
+      std::raise(SIGSTOP);
+    }
+    rank.act_if_due();
+    std::this_thread::sleep_for(
+        std::chrono::microseconds(rank.own().size(kLongestSlabMicroseconds)));
+  }
+  transfer.prepare_slab(step, slabs - 1, slabs);
 }
 
 void await_step(Rank& rank, landfall::Plan& plan, const Transfer& transfer, Step step) {

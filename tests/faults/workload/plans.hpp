@@ -10,6 +10,9 @@ namespace workload {
 
 /// A blocking call, or the same step started and awaited. The two must match each other.
 void run_either_way(const landfall::Team& team, const landfall::Exchange& exchange, Draw& own);
+/// In place of Transfer::prepare: writes the blocks in slabs, and marks all but the last ready.
+/// Most of its time passes between two such calls, where --act trip stops the rank.
+void prepare_in_slabs(Rank& rank, landfall::Plan& plan, Transfer& transfer, Step step);
 /// Waits or polls for a started step.
 void await_step(Rank& rank, landfall::Plan& plan, const Transfer& transfer, Step step);
 

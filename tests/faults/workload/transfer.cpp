@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -159,6 +160,28 @@ std::vector<Transfer::Block> Transfer::received(Step step) const {
 
 void Transfer::prepare(Step step) {
   for (const Block& block : sent(step)) block.area->write(block.range, block.tag);
+  for (const Block& block : received(step)) block.area->expect(block.range, block.tag);
+}
+
+void Transfer::prepare_slab(Step step, int slab, int slabs) {
+  const std::vector<Side::Piece>& pieces = (broadcasts() ? receive_ : send_).pieces();
+  const std::size_t unit = shape_.element_bytes();
+  std::map<std::size_t, std::size_t> counts;
+  for (const Side::Piece& piece : pieces) counts[piece.block] += piece.range.bytes / unit;
+  auto piece = pieces.begin();
+  for (const Block& block : sent(step)) {
+    const auto edge = [&](int done) {
+      const std::size_t before = piece->number * unit;
+      const std::size_t bytes = counts[piece->block] * done / slabs * unit;
+      return std::clamp(bytes, before, before + block.range.bytes) - before;
+    };
+    std::vector<std::byte> contents(block.range.bytes);
+    fill(contents, block.tag);
+    block.area->write(block.range.offset + edge(slab),
+                      std::span(contents).first(edge(slab + 1)).subspan(edge(slab)));
+    ++piece;
+  }
+  if (slab + 1 != slabs) return;
   for (const Block& block : received(step)) block.area->expect(block.range, block.tag);
 }
 

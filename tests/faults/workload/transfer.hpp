@@ -80,6 +80,8 @@ class Transfer {
 
   /// Before a step: writes the blocks to send, and notes those to come.
   void prepare(Step step);
+  /// The same in `slabs` calls. Each writes only its own slab of each block, in whole elements.
+  void prepare_slab(Step step, int slab, int slabs);
   /// After success: checks every byte, then overwrites the blocks and checks that they stay so.
   void consume();
   /// After failure: records whether the blocks had landed, in case the step succeeded elsewhere,
