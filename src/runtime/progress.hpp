@@ -53,6 +53,10 @@ class Progress {
     return (steps_.is_active() || orders_.has_backlog()) && !node_.has_halted();
   }
   bool needs_socket() const { return steps_.needs_socket() && !node_.has_halted(); }
+  /// Whether even a rank in no step should wake for a datagram, since a peer may lack its vote.
+  bool awaits_answer() const { return endpoint_.awaits_answer() && !node_.has_halted(); }
+  /// The next pass reads the socket, whether or not anything is due.
+  void expect_datagram() { has_unread_ = true; }
   /// Whether the rank has lately had to resend, so that a lost vote is likely too.
   bool is_lossy() const { return endpoint_.is_lossy(); }
   bool is_link_bound() const { return endpoint_.is_link_bound(); }

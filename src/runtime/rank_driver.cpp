@@ -24,6 +24,11 @@ constexpr int kPromptReturnsInARow = 8;
 /// in a virtual machine saves 25 us a call. See journal/small-steps.md.
 constexpr Duration kSafetyNet = std::chrono::milliseconds(5);
 
+/// Behind that, a lost vote waits for 5 ms while its sender computes. So each such time outside the
+/// library pays for one exact timer, which costs a hundredth of it.
+constexpr Duration kAbsencePerTimer = std::chrono::microseconds(2500);
+constexpr std::int64_t kMostExactTimers = 32;
+
 /// A pass visits every active step. With so many, one for each call would take quadratic time.
 constexpr std::size_t kCrowdOfSteps = 1024;
 /// In case the process was paused during a pass.
@@ -81,8 +86,15 @@ bool RankDriver::poll(Time now, int own_waiters) {
   return worked;
 }
 
+void RankDriver::on_return(Time now) {
+  const Duration absence = now - std::min(now, std::exchange(idle_since_, kNever));
+  exact_timers_ =
+      static_cast<int>(std::min(exact_timers_ + absence / kAbsencePerTimer, kMostExactTimers));
+}
+
 void RankDriver::poll() {
   const Time now = clock_now();
+  on_return(now);
   if (const Time left_at = std::exchange(left_at_, kNever); left_at != kNever) {
     prompt_returns_ =
         now - left_at < kPromptReturn ? std::min(prompt_returns_ + 1, kPromptReturnsInARow) : 0;
@@ -136,6 +148,7 @@ RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
   ++driver.waiters_;
   driver.set_timer(kNever);
   const Time now = clock_now();
+  driver.on_return(now);
   if (driver.takes_turns(now)) driver.attachment_.home.go();
   if (!driver.config_.ranks_spin && !driver.config_.ranks_yield) return;
   began_at_ = now;
@@ -197,14 +210,16 @@ void RankDriver::Waiter::rest(Time now, Time until) {
 
 void RankDriver::hand_over() {
   if (waiters_.load() != 0) return;
-  Time due = is_crowded() ? std::max(break_ends_, clock_now()) : progress_.deadline();
-  if (due == kNever && !progress_.is_active()) return;
   const Time now = clock_now();
-  if (progress_.is_active()) left_at_ = now;
+  (progress_.is_active() ? left_at_ : idle_since_) = now;
+  Time due = is_crowded() ? std::max(break_ends_, now) : progress_.deadline();
+  if (due == kNever && !progress_.is_active()) return;
   if (progress_.is_active() && prompt_returns_ == kPromptReturnsInARow) {
     due = now + kSafetyNet;
   } else if (progress_.is_active()) {
     due = std::min(due, now + kHandOverDelay);
+  } else if (exact_timers_ != 0) {
+    if (due < timer_at_) --exact_timers_;
   } else if (!progress_.is_lossy()) {
     due = std::min(std::max(due, now + kSafetyNet), progress_.urgent_deadline());
   }
@@ -233,12 +248,12 @@ void RankDriver::raise_alarm(std::string_view reason) {
 }
 
 void RankDriver::attend(Time until, const std::function<void()>& await_end) {
-  Time due;
+  Wait wait;
   {
     // It never waits for the lock, or the rank could seem paused.
     Lock lock(mutex_, std::try_to_lock);
     try {
-      due = work(lock, until);
+      wait = work(lock, until);
     } catch (const std::bad_alloc&) {
       // Half a pass cannot be undone, so no caller may go on from it.
       raise_alarm("it ran out of memory between calls");
@@ -246,29 +261,31 @@ void RankDriver::attend(Time until, const std::function<void()>& await_end) {
     }
   }
   std::uint64_t expiries = 0;
-  if (due > clock_now() && wait_readable(timer_, due))
+  if (wait.until > clock_now() &&
+      wait_any_readable({timer_.get(), wait.for_socket ? socket_.fd() : -1}, wait.until))
     std::ignore = read(timer_.get(), &expiries, sizeof expiries);
 }
 
-/// Returns when to come again.
-Time RankDriver::work(Lock& lock, Time until) {
+RankDriver::Wait RankDriver::work(Lock& lock, Time until) {
   const Time now = clock_now();
   // A waiter may be held up in the program's own code, and peers would take that for a dead link.
   // One that dozes may be in a hook or a signal handler, which only its absence shows.
   if (waiters_.load() != 0 && now - waiter_polled_at_.load() < kLongestGap) {
     if (lock && !bell_.has_dozers()) poll(now, 0);
-    return until;
+    return {until};
   }
-  if (!lock) return std::min(until, now + kHandOverDelay);
+  if (!lock) return {std::min(until, now + kHandOverDelay)};
   if (timer_at_ <= now) timer_at_ = kNever;
-  if (now < break_ends_) return std::min(until, break_ends_);
+  if (now < break_ends_) return {std::min(until, break_ends_)};
   const std::uint32_t rings = bell_.doze();
   const ScopeExit rouses([&] { bell_.rouse(); });
-  if (poll(now, 0)) return now;
-  if (!progress_.is_active()) return std::min(until, progress_.deadline());
+  if (progress_.awaits_answer()) progress_.expect_datagram();
+  if (poll(now, 0)) return {now};
+  if (!progress_.is_active())
+    return {std::min(until, progress_.deadline()), progress_.awaits_answer()};
   set_timer(kNever);
   sleep(lock, Poller::progress_thread, rings, until);
-  return now;
+  return {now};
 }
 
 void RankDriver::send_obituary() const {

@@ -78,13 +78,20 @@ class RankDriver {
  private:
   enum class Poller { nobody, caller, progress_thread };
 
+  /// What the progress thread waits for next, beside its timer.
+  struct Wait {
+    Time until;
+    bool for_socket = false;
+  };
+
   bool is_crowded();
   bool poll(Time now, int own_waiters);
   bool takes_turns(Time now) const { return node_.status.turns.are_taken(now); }
   void review_turns(Time now);
   bool yield_until_news(std::uint32_t rings, bool polls, Time until);
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
-  Time work(Lock& lock, Time until);
+  Wait work(Lock& lock, Time until);
+  void on_return(Time now);
   void set_timer(Time time);
   void set_up_child() const;
 
@@ -107,6 +114,8 @@ class RankDriver {
   Time break_ends_{};       ///< After a pass over a crowd, only a waiter makes another before this.
   Time left_at_ = kNever;   ///< When a caller last left a step unfinished.
   int prompt_returns_ = 0;  ///< How often in a row one has soon come back to it.
+  Time idle_since_ = kNever;  ///< When a caller last left with no step unfinished.
+  int exact_timers_ = 0;      ///< How many such callers may yet do without the safety net.
   bool is_job_over_ = false;
 };
 

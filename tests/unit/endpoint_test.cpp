@@ -149,6 +149,20 @@ TEST_F(Endpoints, CancelsGiveBackTheirCreditAndWindow) {
   EXPECT_EQ(landed(1) - before, data_.size());
 }
 
+TEST_F(Endpoints, AnAnswerIsAwaitedFromAProbeUntilTheLossIsMended) {
+  bool loses_votes = true;
+  loses_ = [&](const Outgoing& each) { return loses_votes && each.header.kind == Kind::message; };
+  udp(0).send(1, Bytes(data_).first(8));
+  run();
+  EXPECT_FALSE(udp(0).awaits_answer());
+  run_for(milliseconds(10));
+  EXPECT_TRUE(udp(0).awaits_answer());
+  loses_votes = false;
+  run_for(milliseconds(300));
+  EXPECT_TRUE(udp(0).awaited().empty());
+  EXPECT_FALSE(udp(0).awaits_answer());
+}
+
 TEST_F(Endpoints, ACommitStandsForTheAcknowledgments) {
   for (const int node : {0, 1}) open(node);
   write(1, 1000);

@@ -241,6 +241,8 @@ void Connection::attend() {
 }
 
 void Connection::set_deadline() {
+  const bool was_probing = std::exchange(is_probing_, is_waiting_ && path().has_probed());
+  socket_.probing += (is_probing_ ? 1 : 0) - (was_probing ? 1 : 0);
   const Time deadline = std::min(acks_.due(), is_waiting_ ? path().deadline() : kNever);
   socket_.deadlines[index_] = deadline;
   socket_.next_poll = std::min(socket_.next_poll, deadline);

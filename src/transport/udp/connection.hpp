@@ -58,6 +58,7 @@ struct SocketState {
   /// Of each connection, so that a look at all of them touches little memory.
   std::vector<Time> deadlines = {};
   Time next_poll = kNever;
+  int probing = 0;                   ///< How many connections await the answer to a probe.
   std::uint64_t queues_stopped = 0;  ///< How often a BlockQueue has left room for another.
   Time lossy_until = {};
   RaceBudget races = {};
@@ -230,7 +231,8 @@ class Connection {
   bool replied_last_ = false;
 
   // Waiting for the peer.
-  bool is_waiting_ = false;      ///< For an acknowledgment, or for credit.
+  bool is_waiting_ = false;  ///< For an acknowledgment, or for credit.
+  bool is_probing_ = false;
   bool is_starved_ = false;      ///< It has asked for credit,
   bool may_have_credit_ = true;  ///< and has had news or new work since.
   mutable Time excused_at_{};    ///< When it was last seen to wait for nothing that is missed.

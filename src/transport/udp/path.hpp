@@ -53,6 +53,8 @@ class Path {
   // These count only while the connection waits.
   Time deadline() const { return std::min(small_probe_at(), full_probe_at_); }
   Probe take_probe(Time now);
+  /// Whether it has probed since it last made progress.
+  bool has_probed() const { return unanswered_ != 0; }
   Time full_probe_at() const { return full_probe_at_; }
   /// The full probe just taken must wait its turn. A peer that is not asked is not silent.
   void on_refused(Time now);

@@ -64,6 +64,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   Time deadline() const;
   /// Whether finish() may read a block for a second time.
   bool may_resend() const { return socket_.has_losses; }
+  /// Whether a probe is out, whose answer may call for a resend.
+  bool awaits_answer() const { return socket_.probing != 0; }
   bool is_lossy() const { return socket_.is_lossy(); }
   bool is_link_bound() const { return socket_.link.window.is_link_bound(); }
   bool has_regions() const { return open_regions_ != 0; }
