@@ -39,6 +39,7 @@ class MpiCollective : public Subject {
         ranks_(ranks),
         send_(workload.send()),
         receive_(workload.receive()) {
+    if (options.teams > 1) MPI_Comm_split(world_, workload.team(), rank, &team_);
     MPI_Alloc_mem(send_.bytes, MPI_INFO_NULL, &send_.data);
     if (operation_ == BenchOperation::put) {
       MPI_Win_allocate(receive_.bytes, 1, MPI_INFO_NULL, world_, &receive_.data, &window_);
@@ -49,6 +50,7 @@ class MpiCollective : public Subject {
   ~MpiCollective() override {
     window_ == MPI_WIN_NULL ? MPI_Free_mem(receive_.data) : MPI_Win_free(&window_);
     MPI_Free_mem(send_.data);
+    if (team_ != world_) MPI_Comm_free(&team_);
   }
 
   int ranks() const override { return ranks_; }
@@ -75,6 +77,7 @@ class MpiCollective : public Subject {
   MpiSide send_;
   MpiSide receive_;
   MPI_Comm world_ = MPI_COMM_WORLD;
+  MPI_Comm team_ = MPI_COMM_WORLD;
   MPI_Win window_ = MPI_WIN_NULL;
 };
 
@@ -84,46 +87,46 @@ void MpiCollective::exchange() {
   switch (operation_) {
     using enum BenchOperation;
     case alltoall:
-      MPI_Alltoall(from.data, block_, MPI_BYTE, into.data, block_, MPI_BYTE, world_);
+      MPI_Alltoall(from.data, block_, MPI_BYTE, into.data, block_, MPI_BYTE, team_);
       break;
     case alltoallv:
       MPI_Alltoallv(from.data, from.counts.data(), from.offsets.data(), MPI_BYTE, into.data,
-                    into.counts.data(), into.offsets.data(), MPI_BYTE, world_);
+                    into.counts.data(), into.offsets.data(), MPI_BYTE, team_);
       break;
     case allgather:
-      MPI_Allgather(from.data, block_, MPI_BYTE, into.data, block_, MPI_BYTE, world_);
+      MPI_Allgather(from.data, block_, MPI_BYTE, into.data, block_, MPI_BYTE, team_);
       break;
     case allgatherv:
       MPI_Allgatherv(from.data, from.bytes, MPI_BYTE, into.data, into.counts.data(),
-                     into.offsets.data(), MPI_BYTE, world_);
+                     into.offsets.data(), MPI_BYTE, team_);
       break;
     case scatter:
-      MPI_Scatter(from.data, block_, MPI_BYTE, into.data, block_, MPI_BYTE, kRoot, world_);
+      MPI_Scatter(from.data, block_, MPI_BYTE, into.data, block_, MPI_BYTE, kRoot, team_);
       break;
     case scatterv:
       MPI_Scatterv(from.data, from.counts.data(), from.offsets.data(), MPI_BYTE, into.data,
-                   into.bytes, MPI_BYTE, kRoot, world_);
+                   into.bytes, MPI_BYTE, kRoot, team_);
       break;
     case gather:
-      MPI_Gather(from.data, block_, MPI_BYTE, into.data, block_, MPI_BYTE, kRoot, world_);
+      MPI_Gather(from.data, block_, MPI_BYTE, into.data, block_, MPI_BYTE, kRoot, team_);
       break;
     case gatherv:
       MPI_Gatherv(from.data, from.bytes, MPI_BYTE, into.data, into.counts.data(),
-                  into.offsets.data(), MPI_BYTE, kRoot, world_);
+                  into.offsets.data(), MPI_BYTE, kRoot, team_);
       break;
     case broadcast:
-      MPI_Bcast(into.data, block_, MPI_BYTE, kRoot, world_);
+      MPI_Bcast(into.data, block_, MPI_BYTE, kRoot, team_);
       break;
     case allreduce:
-      MPI_Allreduce(MPI_IN_PLACE, into.data, block_ / sizeof(double), MPI_DOUBLE, MPI_SUM, world_);
+      MPI_Allreduce(MPI_IN_PLACE, into.data, block_ / sizeof(double), MPI_DOUBLE, MPI_SUM, team_);
       break;
     case barrier:
-      MPI_Barrier(world_);
+      MPI_Barrier(team_);
       return;
     case put:
       return put_to_all();  // Its closing fence is a barrier.
   }
-  if (then_barrier_) MPI_Barrier(world_);
+  if (then_barrier_) MPI_Barrier(team_);
 }
 
 void MpiCollective::put_to_all() {

@@ -37,23 +37,24 @@ Collective::Collective(Job& job, const BenchOptions& options, const Workload& wo
                  workload),
       operation_(options.operation),
       no_copy_(options.no_copy),
+      team_(options.teams == 1 ? job.world()
+                               : job.world().split(workload.team(), job.rank()).value()),
       exchange_(describe(operation_, workload, JobSubject::buffers())) {
-  if (options.plan) plan_ = job.world().plan(exchange_);
+  if (options.plan) plan_ = team_.plan(exchange_);
 }
 
 void Collective::exchange() {
   if (plan_) {
     run_plan(*plan_);
   } else if (operation_ == BenchOperation::barrier) {
-    barrier();
+    team_.barrier();
   } else if (operation_ == BenchOperation::put) {
     put_to_all();
   } else if (operation_ == BenchOperation::allreduce) {
     const auto values = buffers().receive;
-    job().world().allreduce(values.data(), values.size() / sizeof(double), Scalar::f64,
-                            Reduction::sum);
+    team_.allreduce(values.data(), values.size() / sizeof(double), Scalar::f64, Reduction::sum);
   } else {
-    job().world().run(exchange_);
+    team_.run(exchange_);
   }
 }
 

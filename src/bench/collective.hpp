@@ -31,6 +31,7 @@ class Collective : public JobSubject {
 
   BenchOperation operation_;
   bool no_copy_;
+  Team team_;
   Exchange exchange_;
   std::optional<Plan> plan_;
   Duration compute_{};

@@ -5,9 +5,11 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cmath>
 #include <functional>
 
+#include "landfall/error.hpp"
 #include "settings/checked_option.hpp"
 #include "settings/units.hpp"
 
@@ -58,6 +60,7 @@ void check(const BenchOptions& options) {
   require(options.density == 1 || operation == alltoallv, "--density", "needs alltoallv");
   require(operation != put || options.memory != BenchMemory::ordinary, "--memory",
           "put needs symmetric memory");
+  require(operation != put || options.teams == 1, "--teams", "put has no teams");
   require(!options.no_copy || operation == put, "--no-copy", "needs put");
   require(!options.plan || (operation != allreduce && operation != barrier && operation != put),
           "--plan", fmt::format("{} has no plan", to_string(operation)));
@@ -101,6 +104,9 @@ void add_bench_options(CLI::App& app, BenchOptions& options) {
   add_count(app, "--steps", "Timed steps", options.steps, 1, kMostSteps);
   add_count(app, "--warmup", "Steps before those, checked but not timed", options.warmup, 0,
             kMostSteps);
+  add_count(app, "--teams",
+            "So many run OP at once, as in a pencil transpose; rank r is in r mod N", options.teams,
+            1, INT_MAX);
   auto* plan = app.add_flag("--plan", options.plan, "Time a plan's start and wait");
   add_checked(app, "--compute", "Compute this long before the wait, and report what the plan hid",
               [&](const std::string& text) { options.compute = parse_duration(text); })
@@ -132,6 +138,7 @@ std::vector<std::string> to_arguments(const BenchOptions& options) {
                                         fmt::format("--block={}", options.block_bytes),
                                         fmt::format("--steps={}", options.steps),
                                         fmt::format("--warmup={}", options.warmup),
+                                        fmt::format("--teams={}", options.teams),
                                         fmt::format("--skew={}", options.skew),
                                         fmt::format("--density={}", options.density),
                                         fmt::format("--sizes-seed={}", options.sizes_seed)};
@@ -147,8 +154,16 @@ std::vector<std::string> to_arguments(const BenchOptions& options) {
   return arguments;
 }
 
+int team_size(const BenchOptions& options, int ranks, int team) {
+  if (options.teams > ranks) {
+    throw Error(Code::invalid_argument,
+                fmt::format("--teams: {} are more than the job's {} ranks", options.teams, ranks));
+  }
+  return (ranks - team - 1) / options.teams + 1;
+}
+
 std::uint64_t buffers_needed(const BenchOptions& options, int ranks) {
-  const auto members = static_cast<std::uint64_t>(ranks);
+  const auto members = static_cast<std::uint64_t>(team_size(options, ranks));
   switch (options.operation) {
     case alltoall:
     case put:
@@ -169,11 +184,12 @@ std::uint64_t heap_needed(const BenchOptions& options, int ranks) {
   if (options.operation != put && options.memory != BenchMemory::symmetric) return kSlack;
   if (!is_uneven(options.operation)) return buffers_needed(options, ranks) + kSlack;
   // A block is up to 1.5 times the mean, and the hottest rank gets the first share of Zipf's law.
+  const int members = team_size(options, ranks);
   double shares = 0;
-  for (int place = 1; place <= ranks; ++place) shares += std::pow(place, -options.skew);
+  for (int place = 1; place <= members; ++place) shares += std::pow(place, -options.skew);
   const auto weight =
-      static_cast<std::uint64_t>(options.operation == alltoallv ? std::ceil(ranks / shares) : 1);
-  return 3 * options.block_bytes * ranks * weight + kSlack;
+      static_cast<std::uint64_t>(options.operation == alltoallv ? std::ceil(members / shares) : 1);
+  return 3 * options.block_bytes * members * weight + kSlack;
 }
 
 }  // namespace landfall

@@ -38,6 +38,7 @@ struct BenchOptions {
   std::uint64_t block_bytes = 8192;  ///< The mean, where sizes are uneven.
   int steps = 100;
   int warmup = 5;
+  int teams = 1;       ///< They run the operation at once. Ranks are dealt to them in turn.
   double skew = 0;     ///< The exponent of a Zipf law over the ranks. 0: no rank is hot.
   double density = 1;  ///< The share of pairs that have a block.
   std::uint64_t sizes_seed = 1;
@@ -59,6 +60,9 @@ void add_bench_options(CLI::App& app, BenchOptions& options);
 
 /// The arguments, without a program name, that parse back to `options`.
 std::vector<std::string> to_arguments(const BenchOptions& options);
+
+/// The ranks in `team`, of which the first is the largest. Throws if a team would be empty.
+int team_size(const BenchOptions& options, int ranks, int team = 0);
 
 /// About the least that the largest rank's buffers take, in whatever memory.
 std::uint64_t buffers_needed(const BenchOptions& options, int ranks);

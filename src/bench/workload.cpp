@@ -33,11 +33,13 @@ std::vector<double> zipf_weights(int ranks, double exponent, std::uint64_t seed)
 /// Sizes and names blocks, so that both ends agree without talking.
 class Pairs {
  public:
-  Pairs(const BenchOptions& options, int ranks)
-      : options_(options), weights_(zipf_weights(ranks, options.skew, options.sizes_seed)) {}
+  Pairs(const BenchOptions& options, int team, int members)
+      : options_(options),
+        team_(team),
+        weights_(zipf_weights(members, options.skew, options.sizes_seed)) {}
 
   void append(Side& side, int source, int target) const {
-    const std::uint64_t name = hash_of(source, target, 0);
+    const std::uint64_t name = hash_of(source, target, team_);
     side.counts.push_back(bytes(name, source, target));
     side.offsets.push_back(side.bytes);
     side.names.push_back(name);
@@ -57,6 +59,7 @@ class Pairs {
   }
 
   BenchOptions options_;
+  int team_;
   std::vector<double> weights_;
 };
 
@@ -78,35 +81,40 @@ void stamp_blocks(const Side& side, std::span<std::byte> buffer, std::uint64_t s
 }  // namespace
 
 Workload::Workload(const BenchOptions& options, int rank, int ranks)
-    : operation_(options.operation), rank_(rank), ranks_(ranks) {
-  const Pairs pairs(options, ranks);
+    : operation_(options.operation),
+      rank_(rank),
+      teams_(options.teams),
+      team_(rank % options.teams),
+      member_(rank / options.teams),
+      members_(team_size(options, ranks, team_)) {
+  const Pairs pairs(options, team_, members_);
   const auto send_to_all = [&] {
-    for (int target = 0; target < ranks; ++target) pairs.append(send_, rank, target);
+    for (int target = 0; target < members_; ++target) pairs.append(send_, member_, target);
   };
   const auto receive_from_all = [&](int target) {
-    for (int source = 0; source < ranks; ++source) pairs.append(receive_, source, target);
+    for (int source = 0; source < members_; ++source) pairs.append(receive_, source, target);
   };
   switch (operation_) {
     case alltoall:
     case alltoallv:
     case put:
       send_to_all();
-      receive_from_all(rank);
+      receive_from_all(member_);
       break;
     case allgather:
     case allgatherv:
-      pairs.append(send_, rank, kEveryone);
+      pairs.append(send_, member_, kEveryone);
       receive_from_all(kEveryone);
       break;
     case scatter:
     case scatterv:
-      if (rank == kRoot) send_to_all();
-      pairs.append(receive_, kRoot, rank);
+      if (member_ == kRoot) send_to_all();
+      pairs.append(receive_, kRoot, member_);
       break;
     case gather:
     case gatherv:
-      pairs.append(send_, rank, kRoot);
-      if (rank == kRoot) receive_from_all(kRoot);
+      pairs.append(send_, member_, kRoot);
+      if (member_ == kRoot) receive_from_all(kRoot);
       break;
     case broadcast:
     case allreduce:
@@ -119,7 +127,7 @@ Workload::Workload(const BenchOptions& options, int rank, int ranks)
 
 void Workload::fill(Buffers buffers, std::uint64_t step) const {
   stamp_blocks(send_, buffers.send, step);
-  if (operation_ == broadcast && rank_ == kRoot) stamp_blocks(receive_, buffers.receive, step);
+  if (operation_ == broadcast && member_ == kRoot) stamp_blocks(receive_, buffers.receive, step);
   if (operation_ == allreduce) {
     const auto values = as_doubles(buffers.receive);
     for (std::size_t i = 0; i < values.size(); ++i) values[i] = (rank_ + 1) * addend(step, i);
@@ -129,7 +137,8 @@ void Workload::fill(Buffers buffers, std::uint64_t step) const {
 std::uint64_t Workload::count_wrong_blocks(Buffers buffers, std::uint64_t step) const {
   if (operation_ == allreduce) {
     const auto sums = as_doubles(buffers.receive);
-    const double multiple = 0.5 * ranks_ * (ranks_ + 1);
+    // The sum of rank + 1 over the team.
+    const double multiple = members_ * (team_ + 1 + 0.5 * teams_ * (members_ - 1));
     for (std::size_t i = 0; i < sums.size(); ++i) {
       if (sums[i] != multiple * addend(step, i)) return 1;
     }

@@ -9,7 +9,7 @@
 
 namespace landfall::bench {
 
-/// The root of every rooted operation.
+/// The root of every rooted operation, in its team.
 inline constexpr int kRoot = 0;
 
 /// The blocks in one buffer, which follow each other.
@@ -31,6 +31,7 @@ class Workload {
   Workload(const BenchOptions& options, int rank, int ranks);
 
   int rank() const { return rank_; }
+  int team() const { return team_; }
   const Side& send() const { return send_; }
   const Side& receive() const { return receive_; }
 
@@ -42,7 +43,10 @@ class Workload {
  private:
   BenchOperation operation_;
   int rank_;
-  int ranks_;
+  int teams_;
+  int team_;
+  int member_;  ///< Its rank in the team.
+  int members_;
   Side send_;
   Side receive_;
 };

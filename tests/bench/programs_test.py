@@ -48,6 +48,23 @@ class Programs(unittest.TestCase):
         result = bench("allreduce --nodes 3 --ranks-per-node 3,1,2 --block 80 --steps 4")
         self.assertEqual((result["wrong_blocks"], result["bytes_per_step"]), (0, 480))
 
+    def test_teams(self):
+        layout = "--nodes 3 --ranks-per-node 3,2,2 --block 8200 --steps 3 --warmup 1 --teams"
+        blocks = {"alltoall": 4 * 4 + 3 * 3, "gather --plan": 7, "broadcast": 7, "allreduce": 7}
+        for operation in [*blocks, "alltoallv --skew --memory symmetric", "barrier"]:
+            with self.subTest(operation):
+                result = bench(f"{operation} {layout} 2")
+                self.assertEqual(result["wrong_blocks"], 0)
+                if operation in blocks:
+                    self.assertEqual(result["bytes_per_step"], blocks[operation] * 8200)
+        output = output_of(*MPIEXEC.split(), "-n", "3", BIN / "mpi-bench", "alltoall", "--teams=2",
+                           "--block=100", "--steps=2", "--json")
+        self.assertEqual(json.loads(output)["bytes_per_step"], 500)
+        refused = subprocess.run([BIN / "landfall", "bench", "alltoall", *layout.split(), "8"],
+                                 stderr=subprocess.PIPE, text=True)
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("--teams: 8 are more than the job's 7 ranks", refused.stderr)
+
     def test_counters(self):
         # Symmetric buffers always take the entry vote. Others skip it if the step is quick.
         result = bench("alltoall --nodes 2 --ranks-per-node 4 --block 64k --steps 10 --warmup 0"

@@ -54,6 +54,14 @@ TEST(Workload, CountsStaleAndMisplacedBlocks) {
   EXPECT_EQ(mine.count_wrong_blocks({send, receive}, 7), 2);
 }
 
+TEST(Workload, CountsABlockOfAnotherTeam) {
+  const BenchOptions options = parse("alltoall --block 64 --teams 2");
+  std::vector<std::byte> block(64);
+  Workload(options, 1, 2).fill({block, {}}, 7);
+  EXPECT_EQ(Workload(options, 1, 2).count_wrong_blocks({{}, block}, 7), 0);
+  EXPECT_EQ(Workload(options, 0, 2).count_wrong_blocks({{}, block}, 7), 1);
+}
+
 TEST(Workload, CountsAWrongSum) {
   const Workload first_of_two(parse("allreduce --block 64"), 0, 2);
   std::vector<double> values(8);
@@ -84,7 +92,7 @@ TEST(BenchOptions, SurviveBeingHandedOn) {
   std::string line;
   for (const std::string& argument : to_arguments(
            parse("alltoallv --block '12 KiB' --steps 7 --warmup 0 --skew 0.7 --density 0.25 "
-                 "--sizes-seed 9 --plan --compute 250us --json"))) {
+                 "--teams 3 --sizes-seed 9 --plan --compute 250us --json"))) {
     line += argument + " ";
   }
   const BenchOptions options = parse(line);
@@ -93,6 +101,7 @@ TEST(BenchOptions, SurviveBeingHandedOn) {
             std::tuple(12288U, 7, 0, 9U));
   EXPECT_EQ(std::tie(options.skew, options.density), std::tuple(0.7, 0.25));
   EXPECT_EQ(options.compute, std::chrono::microseconds(250));
+  EXPECT_EQ(options.teams, 3);
   EXPECT_TRUE(options.plan && options.json);
 }
 
@@ -104,6 +113,8 @@ TEST(BenchOptions, NameWhatIsWrong) {
                            {"alltoallv --skew much", "--skew"},
                            {"gatherv --density 0.5", "--density"},
                            {"allreduce --block 9", "multiple of 8"},
+                           {"put --teams 2", "--teams"},
+                           {"alltoall --teams 0", "--teams"},
                            {"barrier --plan", "has no plan"},
                            {"alltoall --compute 1ms", "--plan"}}) {
     EXPECT_THAT([&] { parse(test.first); }, ThrowsMessage<CLI::ParseError>(HasSubstr(test.second)));
