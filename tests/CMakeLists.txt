@@ -1,6 +1,8 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 set(in_own_tmpdir ${CMAKE_CURRENT_SOURCE_DIR}/mpi/in-own-tmpdir)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
+             ${CMAKE_CURRENT_SOURCE_DIR}/environment.cmake)
 
 add_subdirectory(gpu)
 add_subdirectory(unit)

@@ -6,6 +6,8 @@
 
 namespace landfall {
 
+inline constexpr Duration kBriefHold = std::chrono::microseconds(10);
+
 /// What the transport does to its own outgoing datagrams. Shares are from 0 to 1.
 struct NetworkProfile {
   Duration delay{};    ///< Added to every datagram.
@@ -15,6 +17,9 @@ struct NetworkProfile {
   double duplicate = 0;
   double corrupt = 0;
   std::uint64_t rate = 0;  ///< Bits a second that a node may send. 0: no limit.
+  /// A program cannot misuse blocks and votes, so in place of jitter those only let one datagram
+  /// pass, or wait for kBriefHold.
+  bool is_light = false;
 };
 
 }  // namespace landfall

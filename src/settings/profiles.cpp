@@ -20,6 +20,7 @@ struct NamedProfile {
 
 constexpr auto kProfiles = std::to_array<NamedProfile>({
     {"none", {}},
+    {"light", {.jitter = 200us, .reorder = 0.011, .is_light = true}},
     {"jitter", {.jitter = 200us, .reorder = 0.011}},
     {"congested", {.delay = 250us, .jitter = 3ms, .loss = 0.01, .duplicate = 0.005}},
     {"hostile", {.delay = 500us, .jitter = 5ms, .loss = 0.05, .duplicate = 0.02, .corrupt = 0.005}},
@@ -29,8 +30,8 @@ NetworkProfile named_profile(std::string_view name) {
   const auto* found = std::ranges::find(kProfiles, name, &NamedProfile::name);
   if (found != kProfiles.end()) return found->profile;
   throw Error(Code::invalid_argument,
-              fmt::format("'{}' is not a network profile: use none, jitter, congested, hostile, or "
-                          "fields such as delay=250us,loss=1%",
+              fmt::format("'{}' is not a network profile: use none, light, jitter, congested, "
+                          "hostile, or fields such as delay=250us,loss=1%",
                           name));
 }
 

@@ -83,8 +83,8 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
      [](Settings& s, Text text) { s.mtu = static_cast<int>(size_between(text, "1280", "65535")); }},
     {"LANDFALL_SEED", "--seed", "N", "1", "Seed of the network profile's random choices",
      [](Settings& s, Text text) { s.seed = parse_count(text, 0, UINT64_MAX); }},
-    {"LANDFALL_NETWORK", "--network", "PROFILE", "jitter",
-     "none, jitter, congested, hostile, or fields such as "
+    {"LANDFALL_NETWORK", "--network", "PROFILE", "light",
+     "none, light, jitter, congested, hostile, or fields such as "
      "delay=250us,jitter=3ms,reorder=10%,loss=1%,duplicate=0.5%,corrupt=0.1%,rate=200Mbit",
      [](Settings& s, Text text) {
        s.network = parse_network_profile(text);

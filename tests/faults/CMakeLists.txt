@@ -54,6 +54,7 @@ endforeach()
 # The rendezvous host is killed and a node's only rank is stopped, which once hung its launcher.
 add_fault_test(regression.hung_launcher run two_faults --seed 8703)
 add_fault_test(soak soak --seconds 10)
+add_fault_test(soak_light soak --seconds 10 --network light)
 add_fault_test(soak_plans soak --seconds 10 --mix plans)
 
 # These have dozens of nodes, or judge milliseconds.

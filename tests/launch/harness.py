@@ -27,6 +27,7 @@ PORTS_OF_A_TEST = 32
 NOTE_FOLDERS = ("/dev/shm", "/var/tmp")
 # Most tests have no folder, and many give each launcher its own steps.
 LAUNCHERS_BY_HAND = {"LANDFALL_NO_CHECKPOINT_DIR": "on", "LANDFALL_DIFFERENT_COMMANDS": "on"}
+JITTER = {"LANDFALL_NETWORK": "jitter"}  # As in tests/environment.cmake.
 
 
 def wait_for(condition, what):
@@ -177,7 +178,7 @@ class LaunchTest(unittest.TestCase):
         return [file for file in files if file.name.startswith("landfall-vote-")]
 
     def start(self, *command, env=None, **options):
-        env = {**LAUNCHERS_BY_HAND, **(env or {})}
+        env = {**LAUNCHERS_BY_HAND, **JITTER, **(env or {})}
         inherited = {key: value for key, value in os.environ.items()
                      if not key.startswith(("LANDFALL_", "SLURM_", "PMI"))}
         log = self.folder / f"log{len(self.started)}"

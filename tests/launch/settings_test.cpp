@@ -107,6 +107,7 @@ void expect_profile(const char* text, const NetworkProfile& wanted) {
   EXPECT_EQ(parsed.delay, wanted.delay);
   EXPECT_EQ(parsed.jitter, wanted.jitter);
   EXPECT_EQ(parsed.rate, wanted.rate);
+  EXPECT_EQ(parsed.is_light, wanted.is_light);
   for (const auto share : {&NetworkProfile::reorder, &NetworkProfile::loss,
                            &NetworkProfile::duplicate, &NetworkProfile::corrupt}) {
     EXPECT_DOUBLE_EQ(parsed.*share, wanted.*share);
@@ -116,6 +117,7 @@ void expect_profile(const char* text, const NetworkProfile& wanted) {
 TEST(Profiles, FieldsOverrideAName) {
   expect_profile("none", {});
   expect_profile("jitter,loss=1%", {.jitter = 200us, .reorder = 0.011, .loss = 0.01});
+  expect_profile("light", {.jitter = 200us, .reorder = 0.011, .is_light = true});
   expect_profile("congested", {.delay = 250us, .jitter = 3ms, .loss = 0.01, .duplicate = 0.005});
   expect_profile("rate=200Mbit, delay=1ms", {.delay = 1ms, .rate = 200'000'000});
   expect_profile("reorder=5%", {.jitter = 200us, .reorder = 0.05});
@@ -127,8 +129,10 @@ TEST(Profiles, FieldsOverrideAName) {
 }
 
 TEST(Settings, ComeFromTheEnvironment) {
+  ::unsetenv("LANDFALL_NETWORK");
   const Settings defaults = settings_from_environment();
-  EXPECT_EQ(defaults.network_name, "jitter");
+  EXPECT_EQ(defaults.network_name, "light");
+  EXPECT_EQ(defaults.network.jitter, 200us);
   EXPECT_GE(defaults.network.reorder, 0.01);
   EXPECT_EQ(defaults.silence, 3s);
   ::setenv("LANDFALL_SILENCE", "1min", 1);

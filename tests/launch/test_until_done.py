@@ -40,7 +40,8 @@ class Requeues(SlurmTest):
 
     def test_a_finished_run_is_not_run_again_and_its_neighbour_is(self):
         def options(name):
-            return f"--export=PATH,LANDFALL_CHECKPOINT_DIR={self.folder}/saved,LANDFALL_JOB={name}"
+            return (f"--export=PATH,LANDFALL_CHECKPOINT_DIR={self.folder}/saved,"
+                    f"LANDFALL_JOB={name},LANDFALL_NETWORK=jitter")
         text = self.run_task("exec saving_rank restore save=3", options("sea"), f"""({AWAIT_END})
             {SUBMIT} {options("sea")} {SCRIPT} /bin/false
             {SUBMIT} {options("ice")} {SCRIPT} saving_rank save=5""")
@@ -49,7 +50,7 @@ class Requeues(SlurmTest):
 
     def test_shifts_go_on_under_export_and_fail_once_the_allocations_are_used_up(self):
         text = self.run_task("exec saving_rank restore save=3 unfinished",
-                             "--export=PATH,MOST_ALLOCATIONS=2")
+                             "--export=PATH,MOST_ALLOCATIONS=2,LANDFALL_NETWORK=jitter")
         self.assertEqual(text.count("restored 3 whole"), 2, text)
         self.assertIn("has not finished in 2 allocations", text)
         self.assertIn("state=FAILED", text)

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import time
 
-from harness import BIN, LANDFALL, LAUNCHERS_BY_HAND, LaunchTest, main, wait_for
+from harness import BIN, JITTER, LANDFALL, LAUNCHERS_BY_HAND, LaunchTest, main, wait_for
 
 SAVER = str(BIN / "saving_rank")
 # Longer than the silence limit, and than a first attempt waits for launchers to meet.
@@ -435,7 +435,7 @@ class Troubles(RunTest):
                 stdin=subprocess.DEVNULL, stderr=sink, cwd=self.folder,
                 env={"LANDFALL_TOKEN": "open sesame", "LANDFALL_RUN_ID": "test",
                      "LANDFALL_JOB": self.job_name, "PATH": os.environ["PATH"],
-                     **LAUNCHERS_BY_HAND})
+                     **LAUNCHERS_BY_HAND, **JITTER})
             self.addCleanup(first.wait)
             self.addCleanup(first.kill)
             sink.write(bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))

@@ -44,6 +44,7 @@ add_system_test(calls.hostile.ranks Calls/*:Calls.APlan*:Calls.*InPlace:Calls.Bo
                 "${hostile} --driver ranks")
 foreach(driver lanes ranks)
   set(three_by_two "--nodes 3 --ranks-per-node 2 --driver ${driver}")
+  add_system_test(light.${driver} Calls.*:DefaultNetwork.* "${three_by_two} --network light --mtu 1500")
   add_system_test(misuse.${driver} Misuse.* "${three_by_two}")
   add_system_test(Ready.${driver} Ready.* "${three_by_two}")
   add_system_test(DataPath.${driver} DataPath.* "${three_by_two}")

@@ -53,6 +53,26 @@ TEST(Calls, ASignalComesAfterAllEarlierPuts) {
   EXPECT_EQ(signal[0], 8);
 }
 
+/// In how many rounds the second of two puts to one word has lost to the first.
+int rounds_overtaken(TestJob& job, bool has_fence) {
+  constexpr std::size_t kRounds = 2000;
+  auto words = job.allocate<std::uint64_t>(kRounds);
+  for (std::uint64_t& word : std::span(words.data(), kRounds)) {
+    job.put(&word, std::array<std::uint64_t, 1>{1}, job.next());
+    if (has_fence) job.fence(job.next());
+    job.put(&word, std::array<std::uint64_t, 1>{2}, job.next());
+  }
+  job.world().barrier();
+  const auto overtaken = std::count(words.data(), words.data() + kRounds, 1);
+  return job.world().allreduce(static_cast<int>(overtaken), Reduction::sum);
+}
+
+TEST(DefaultNetwork, ShowsAMissingFence) {
+  TestJob job;
+  EXPECT_GT(rounds_overtaken(job, false), 0);
+  EXPECT_EQ(rounds_overtaken(job, true), 0);
+}
+
 TEST(Calls, FencesOrderOverlappingPutsGetsAndAtomics) {
   TestJob job;
   auto heap = job.allocate<std::uint64_t>(3000);

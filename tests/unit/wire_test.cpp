@@ -64,16 +64,15 @@ struct Arrivals {
 };
 
 /// Sends everything at one moment, and follows the deadlines.
-Arrivals send_through(const NetworkProfile& profile, std::uint64_t seed = 1) {
+Arrivals send_through(const NetworkProfile& profile, std::uint64_t seed = 1,
+                      Header header = {.kind = Kind::put}) {
   FakeNode fake(0, 2);
   fake.uplink.profile = profile;
   fake.uplink.seed = seed;
   Egress egress(fake.node, 0, 0, fake.status.threads[0].counts, fake.uplink);
   egress.begin(fake.now);
   const Message payload = noise(1000 - sizeof(Header));
-  for (std::uint64_t i = 0; i < kDatagrams; ++i) {
-    egress.send(1, {.kind = Kind::put, .number = i}, payload);
-  }
+  for (; header.number < kDatagrams; ++header.number) egress.send(1, header, payload);
   Arrivals arrivals;
   for (Time now = fake.now; now != kNever; now = egress.deadline()) {
     egress.begin(now);
@@ -114,6 +113,48 @@ TEST(Egress, ReordersWithinItsBoundsAndReplaysASeed) {
   EXPECT_EQ(arrivals.damaged, 0);
   EXPECT_EQ(arrivals.numbers, send_through(profile).numbers);
   EXPECT_NE(arrivals.numbers, send_through(profile, 2).numbers);
+}
+
+constexpr NetworkProfile kLight{.jitter = milliseconds(2), .reorder = 0.1, .is_light = true};
+
+TEST(Egress, ALightProfileReordersBlocksAndVotesWithinTheirPass) {
+  for (const Header& header :
+       {Header{.kind = Kind::put, .address = {.region = 7}}, Header{.kind = Kind::message}}) {
+    const Arrivals arrivals = send_through(kLight, 1, header);
+    ASSERT_EQ(arrivals.numbers.size(), kDatagrams);
+    int overtaken = 0;
+    for (std::size_t i = 0; i < kDatagrams; ++i) overtaken += arrivals.numbers[i] < i ? 1 : 0;
+    EXPECT_NEAR(overtaken, 0.1 * kDatagrams, 100);
+    EXPECT_EQ(arrivals.delays.back(), Duration::zero());
+    EXPECT_EQ(arrivals.damaged, 0);
+  }
+}
+
+TEST(Egress, ALightProfileDelaysAllElseInFull) {
+  NetworkProfile full = kLight;
+  full.is_light = false;
+  for (const Kind kind : {Kind::put, Kind::get, Kind::atomic, Kind::reply, Kind::ack}) {
+    const Arrivals arrivals = send_through(kLight, 1, {.kind = kind});
+    EXPECT_GT(arrivals.delays.back(), milliseconds(1));
+    EXPECT_EQ(arrivals.delays, send_through(full, 1, {.kind = kind}).delays);
+  }
+}
+
+TEST(EmulatedLink, HoldsAVoteUntilADatagramForItsPeerHasPassed) {
+  Uplink uplink{{.jitter = milliseconds(2), .is_light = true}};
+  std::atomic<Time> busy_until;
+  EmulatedLink link(uplink, busy_until, 0, 0);
+  const auto send = [&](std::uint64_t number, int peer, double chance) {
+    uplink.profile.reorder = chance;
+    link.send({.header = {.kind = Kind::message, .number = number}, .payload = {}, .peer = peer});
+  };
+  send(0, 1, 1);
+  send(1, 2, 1);
+  send(2, 3, 0);
+  send(3, 2, 0);
+  std::vector<std::pair<int, bool>> order;
+  for (const Outgoing& each : link.pending()) order.emplace_back(each.header.number, each.is_held);
+  EXPECT_EQ(order, (decltype(order){{2, false}, {3, false}, {1, false}, {0, true}}));
 }
 
 TEST(Egress, KeepsToItsRateAndDropsWhatWouldQueueTooLong) {

@@ -1,5 +1,7 @@
 #include "transport/emulation/emulated_link.hpp"
 
+#include <algorithm>
+
 namespace landfall {
 namespace {
 
@@ -18,8 +20,9 @@ void flip_bit(Header& header, std::span<std::byte> payload, std::uint64_t draw) 
 void EmulatedLink::begin(Time now) {
   now_ = now;
   for (; deadline() <= now; delayed_.erase(delayed_.begin())) {
-    const Delayed& due = delayed_.begin()->second;
-    pending_.emplace_back(due.datagram).payload = keep(due.payload);
+    Delayed& due = delayed_.begin()->second;
+    due.datagram.payload = keep(due.payload);
+    pass(due.datagram);
   }
 }
 
@@ -38,14 +41,17 @@ void EmulatedLink::impair(const Outgoing& datagram) {
   if (!departure) return;
 
   Time due = *departure + profile_.delay;
-  if (profile_.jitter > Duration::zero() && random_.chance(profile_.reorder)) {
+  const bool is_drawn = profile_.jitter > Duration::zero() && random_.chance(profile_.reorder);
+  const bool is_brief = is_drawn && profile_.is_light && is_of_step(datagram.header);
+  if (is_drawn && !is_brief)
     due += std::chrono::duration_cast<Duration>(profile_.jitter * random_.fraction());
-  }
   const bool corrupt = random_.chance(profile_.corrupt);
   if (due == now_ && !corrupt) {
-    pending_.push_back(datagram);
-    return;
+    if (!is_brief) return pass(datagram);
+    // A socket waits out the hold itself, since no timer is that exact.
+    if (!is_on_fabric_) return hold(datagram);
   }
+  if (is_brief) due += kBriefHold;
   Delayed copy{datagram, {datagram.payload.begin(), datagram.payload.end()}};
   if (corrupt) {
     copy.datagram.header = datagram.sealed_header();
@@ -55,11 +61,32 @@ void EmulatedLink::impair(const Outgoing& datagram) {
   delayed_.emplace(due, std::move(copy));
 }
 
+/// Whether it carries only blocks or votes, or speaks only of those.
+bool EmulatedLink::is_of_step(const Header& header) const {
+  return thread_ == kRankSocket || header.kind == Kind::message ||
+         (header.kind < Kind::ack && header.address.region != 0);
+}
+
+void EmulatedLink::hold(const Outgoing& datagram) {
+  pending_.emplace_back(datagram).is_held = true;
+  ++held_;
+}
+
+/// What is held for the same peer follows at once, and so stays in its train.
+void EmulatedLink::pass(const Outgoing& datagram) {
+  if (held_ == 0) return pending_.push_back(datagram);
+  const auto first_held = pending_.insert(pending_.end() - std::ptrdiff_t(held_), datagram) + 1;
+  const auto still_held = std::stable_partition(
+      first_held, pending_.end(), [&](const Outgoing& each) { return each.peer == datagram.peer; });
+  for (Outgoing& passed : std::span(first_held, still_held)) passed.is_held = false;
+  held_ = pending_.end() - still_held;
+}
+
 std::optional<Time> EmulatedLink::pass_rate_limit(const Outgoing& datagram) {
   const Header& header = datagram.header;
   // Signs of life go first, as on a link with priorities: a slow link is not a silent one.
-  const bool urgent = is_control_ || header.kind == Kind::ack || header.kind == Kind::message ||
-                      (header.flags & kFullProbe) != 0;
+  const bool urgent = thread_ == kControl || header.kind == Kind::ack ||
+                      header.kind == Kind::message || (header.flags & kFullProbe) != 0;
   if (profile_.rate == 0 || urgent) return now_;
   // A probe must not overtake the data that it asks about. It takes none of the rate, or probes to
   // many peers could keep the queue so long that all data is dropped.
@@ -83,6 +110,7 @@ Bytes EmulatedLink::keep(Bytes bytes) {
 
 void EmulatedLink::clear() {
   pending_.clear();
+  held_ = 0;
   kept_.release();
 }
 

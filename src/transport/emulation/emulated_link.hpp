@@ -27,7 +27,8 @@ class EmulatedLink {
       : profile_(uplink.profile),
         busy_until_(busy_until),
         random_(hash_of(uplink.seed, self, thread)),
-        is_control_(thread == kControl) {}
+        thread_(thread),
+        is_on_fabric_(uplink.fabric_mtu != 0) {}
 
   /// Makes pending what was delayed until `now`.
   void begin(Time now);
@@ -46,14 +47,19 @@ class EmulatedLink {
   };
 
   void impair(const Outgoing& datagram);
+  bool is_of_step(const Header& header) const;
+  void hold(const Outgoing& datagram);
+  void pass(const Outgoing& datagram);
   std::optional<Time> pass_rate_limit(const Outgoing& datagram);
 
   const NetworkProfile& profile_;
   std::atomic<Time>& busy_until_;
   Random random_;
-  bool is_control_;
+  int thread_;
+  bool is_on_fabric_;
   Time now_;
   std::vector<Outgoing> pending_;
+  std::size_t held_ = 0;  ///< At the end of those.
   std::multimap<Time, Delayed> delayed_;
   std::pmr::monotonic_buffer_resource kept_;
 };

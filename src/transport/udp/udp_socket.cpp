@@ -122,9 +122,20 @@ UdpSocket::UdpSocket(RailSockets sockets, const EngineConfig& config, int thread
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
-  headers_.reserve(datagrams.size());  // The parts point to them.
   refused_.clear();
   full_routes_.clear();
+  if (datagrams.empty() || !datagrams.back().is_held) return send_now(datagrams);
+  const Time due = clock_now() + kBriefHold;
+  const auto held = std::ranges::find(datagrams, true, &Outgoing::is_held);
+  send_now({datagrams.begin(), held});
+  while (clock_now() < due) {
+    // A sleep would last five times as long.
+  }
+  send_now({held, datagrams.end()});
+}
+
+void UdpSocket::send_now(std::span<const Outgoing> datagrams) {
+  headers_.reserve(datagrams.size());  // The parts point to them.
   for (std::size_t bytes = 0; !datagrams.empty();) {
     if (bytes == 0) forget_trains();
     const Route route = datagrams[0].route;

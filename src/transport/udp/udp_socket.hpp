@@ -79,6 +79,7 @@ class UdpSocket {
 
   /// Fills `arrivals_` from the rails in turn, and returns how many.
   std::size_t read_trains();
+  void send_now(std::span<const Outgoing> datagrams);
   void forget_trains();
   void add_train(std::span<const Outgoing> datagrams);
   void send_trains(Route route);

@@ -171,6 +171,8 @@ struct Outgoing {
   bool may_join_train = true;
   bool is_sealed = false;  ///< An emulated link seals what it damages.
   Route route = {};
+  /// It leaves behind the others of its pass, and no sooner than kBriefHold after the first could.
+  bool is_held = false;
 
   std::size_t size() const { return sizeof header + payload.size(); }
   Header sealed_header() const;
