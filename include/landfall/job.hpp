@@ -9,29 +9,10 @@
 
 #include "landfall/bootstrap.hpp"
 #include "landfall/buffer.hpp"
+#include "landfall/saved_array.hpp"
 #include "landfall/team.hpp"
 
 namespace landfall {
-
-/// What a checkpoint takes: contiguous elements, or one value such as a number or a plain struct.
-/// Neither may be or hold a pointer, since only its address would be saved.
-template <class T>
-concept Saveable = Elements<T> ||
-    (std::is_trivially_copyable_v<T> && !std::ranges::range<T> && PointerFree<T>);
-
-/// What a restore fills. A temporary must be a view of elements that outlive it.
-template <class T>
-concept Restorable = Saveable<std::remove_cvref_t<T>> &&
-    (std::is_lvalue_reference_v<T> || std::ranges::borrowed_range<T> ||
-     std::ranges::view<std::remove_cv_t<T>>);
-
-/// What a checkpoint's array holds. A restore refuses one that would read its bytes as other
-/// values.
-struct ArrayForm {
-  Tag tag;
-  /// The last runs fastest. None matches any.
-  std::span<const std::int64_t> extents;
-};
 
 namespace detail {
 
@@ -40,20 +21,6 @@ struct Exposure;
 enum class Language : std::uint8_t { cpp, c, fortran };
 /// For the bindings. This thread's next checkpoint gives its advice in that language.
 void note_caller(Language language) noexcept;
-
-template <class T>
-auto span_of(T& saveable) {
-  if constexpr (Elements<T>) {
-    return std::span(std::ranges::data(saveable), std::ranges::size(saveable));
-  } else {
-    return std::span(&saveable, 1);
-  }
-}
-
-template <class T>
-ArrayForm form_of(T& saveable) {
-  return {tag_of<typename decltype(span_of(saveable))::value_type>(), {}};
-}
 
 }  // namespace detail
 
@@ -229,13 +196,14 @@ class LANDFALL_API Job {
 
   /// Collective over the world. Saves the arrays, which may be any memory and differ by rank, on
   /// this node and on another, if the job has one. Once it returns on any rank, they survive the
-  /// loss of any one node.
-  template <Saveable... A>
+  /// loss of any one node. If all are named(), any number of ranks can restore them.
+  template <detail::CheckpointArgument... A>
   void checkpoint(std::uint64_t step, const A&... arrays) {
     checkpoint_bytes(step,
                      std::array<std::span<const std::byte>, sizeof...(A)>{
                          std::as_bytes(detail::span_of(arrays))...},
-                     std::array<ArrayForm, sizeof...(A)>{detail::form_of(arrays)...});
+                     std::array<ArrayForm, sizeof...(A)>{detail::form_of(arrays)...},
+                     std::array<ArrayName, sizeof...(A)>{detail::name_of(arrays)...});
   }
   // The compiler quotes this line, but would not say which part of Saveable has failed.
   // clang-format off
@@ -246,6 +214,9 @@ class LANDFALL_API Job {
   /// With a form for each array, or none.
   void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
                         std::span<const ArrayForm> forms);
+  /// And with a name for each, or none. All ranks give the same names in the same order.
+  void checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
+                        std::span<const ArrayForm> forms, std::span<const ArrayName> names);
 
   /// Declares an output file of this rank, which is open for appending. Checkpoints flush it, sync
   /// it and save its length. A restore cuts it back, or this call does if it comes later. The
@@ -274,11 +245,12 @@ class LANDFALL_API Job {
 
   /// Collective over the world. Fills the arrays from the last checkpoint, and returns its step.
   /// If there has been none, or on an error, the arrays stay as they are.
-  template <Restorable... A>
+  template <detail::RestoreArgument... A>
   std::optional<std::uint64_t> restore(A&&... arrays) {
     return restore_bytes(std::array<std::span<std::byte>, sizeof...(A)>{std::as_writable_bytes(
                              detail::span_of(arrays))...},
-                         std::array<ArrayForm, sizeof...(A)>{detail::form_of(arrays)...});
+                         std::array<ArrayForm, sizeof...(A)>{detail::form_of(arrays)...},
+                         std::array<ArrayName, sizeof...(A)>{detail::name_of(arrays)...});
   }
   // clang-format off
   template <class... A>
@@ -287,6 +259,9 @@ class LANDFALL_API Job {
   std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays);
   std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays,
                                              std::span<const ArrayForm> forms);
+  std::optional<std::uint64_t> restore_bytes(std::span<const std::span<std::byte>> arrays,
+                                             std::span<const ArrayForm> forms,
+                                             std::span<const ArrayName> names);
   /// Collective over the world. The bytes of each array that this rank saved in the checkpoint that
   /// restore() would take. Empty if there has been none.
   PlainVector<std::size_t> saved_sizes();

@@ -2,7 +2,6 @@
 
 #include "api/output.hpp"
 #include "api/team_state.hpp"
-#include "base/device_memory.hpp"
 #include "checkpoint/checkpoints.hpp"
 #include "runtime/session.hpp"
 #include "settings/settings.hpp"
@@ -10,31 +9,10 @@
 namespace landfall {
 namespace {
 
-/// Beyond any memory, yet safe to add up over all ranks.
-constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 48;
-
 thread_local detail::Language caller = detail::Language::cpp;
 
-Checkpoints& prepare(Job& job, Team::State& world, Operation call, const auto& given) {
+Checkpoints& prepare(Job& job, Team::State& world, Operation call) {
   job.check();
-  const auto& [arrays, forms] = given;
-  if (!forms.empty() && forms.size() != arrays.size()) {
-    throw Error(Code::invalid_argument, fmt::format("{}: {} arrays have {} forms", to_string(call),
-                                                    arrays.size(), forms.size()));
-  }
-  std::uint64_t room = kMostBytes;
-  for (std::size_t index = 0; index < arrays.size(); ++index) {
-    const auto refuse = [&](std::string_view why) {
-      throw Error(Code::invalid_argument, fmt::format("{}: array {} of {} {}", to_string(call),
-                                                      index + 1, arrays.size(), why));
-    };
-    const std::size_t bytes = arrays[index].size();
-    if (arrays[index].data() == nullptr && bytes != 0) refuse("is null");
-    if (bytes != 0 && is_device_memory(arrays[index].data())) refuse(kOnDevice);
-    if (bytes > room)
-      refuse(fmt::format("has the impossible size of {} bytes", static_cast<std::int64_t>(bytes)));
-    room -= bytes;
-  }
   // The steps that follow are ordinary collectives, which could pass for those of another call.
   world.vote({.operation = call});
   Session& session = *world.session();
@@ -102,31 +80,40 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
 
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
                            std::span<const ArrayForm> forms) {
-  const ConstArrays given{arrays, forms};
+  checkpoint_bytes(step, arrays, forms, {});
+}
+
+void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
+                           std::span<const ArrayForm> forms, std::span<const ArrayName> names) {
   const detail::Language language = std::exchange(caller, detail::Language::cpp);
   run_hooks(*this, *std::shared_ptr(session_));
   Team::State& world = *world_.state_;
-  world.run_whole(
-      [&] { prepare(*this, world, Operation::checkpoint, given).save(step, given, language); });
+  world.run_whole([&] {
+    std::vector<std::span<std::byte>> unwritten;
+    for (const Bytes array : arrays)
+      unwritten.emplace_back(const_cast<std::byte*>(array.data()), array.size());
+    const GivenParts given = describe_arrays("checkpoint", unwritten, forms, names, size());
+    prepare(*this, world, Operation::checkpoint).save(step, given, language);
+  });
   session_->show_checkpoint(step);
 }
 
 PlainVector<std::size_t> Job::saved_sizes() {
   Team::State& world = *world_.state_;
   return world.run_whole(
-      [&] { return prepare(*this, world, Operation::saved_sizes, Arrays()).saved_sizes(); });
+      [&] { return prepare(*this, world, Operation::saved_sizes).saved_sizes(); });
 }
 
 std::optional<std::uint64_t> Job::step_on_disk() {
   Team::State& world = *world_.state_;
   return world.run_whole(
-      [&] { return prepare(*this, world, Operation::step_on_disk, Arrays()).step_on_disk(); });
+      [&] { return prepare(*this, world, Operation::step_on_disk).step_on_disk(); });
 }
 
 bool Job::wait_for_disk() {
   Team::State& world = *world_.state_;
   return world.run_whole(
-      [&] { return prepare(*this, world, Operation::wait_for_disk, Arrays()).wait_for_disk(); });
+      [&] { return prepare(*this, world, Operation::wait_for_disk).wait_for_disk(); });
 }
 
 void Job::mark_unfinished() {
@@ -140,10 +127,18 @@ std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::b
 
 std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays,
                                                 std::span<const ArrayForm> forms) {
-  const Arrays given{arrays, forms};
+  return restore_bytes(arrays, forms, {});
+}
+
+std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::byte>> arrays,
+                                                std::span<const ArrayForm> forms,
+                                                std::span<const ArrayName> names) {
+  check();
   Team::State& world = *world_.state_;
-  const std::optional<std::uint64_t> step = world.run_whole(
-      [&] { return prepare(*this, world, Operation::restore, given).restore(given); });
+  const std::optional<std::uint64_t> step = world.run_whole([&] {
+    GivenParts given = describe_arrays("restore", arrays, forms, names, size());
+    return prepare(*this, world, Operation::restore).restore(std::move(given));
+  });
   keep_output(*this, *session_, "", [&] {
     session_->outputs->rewind(step, step ? session_->checkpoints->restored_output() : Fields());
   });

@@ -10,7 +10,9 @@ set_target_properties(landfall-writer PROPERTIES
 
 add_library(landfall_checkpoint OBJECT array_forms.cpp checkpoints.cpp disk_copies.cpp exit_status.cpp
                                        flush_fortran.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
-                                       last_flush.cpp registration.cpp writer_line.cpp)
+                                       last_flush.cpp parts.cpp registration.cpp reshaping.cpp
+                                       writer_line.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
+                                                 landfall_grid
                                           PRIVATE PkgConfig::SODIUM)
 target_sources(landfall_checkpoint PRIVATE open_files.cpp output_cut.cpp output_note.cpp output_writer.cpp outputs.cpp)

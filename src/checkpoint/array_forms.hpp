@@ -1,20 +1,32 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <vector>
 
-#include "landfall/job.hpp"
-
-// The types and shapes of a rank's arrays, which follow them in its image.
+#include "landfall/saved_array.hpp"
 
 namespace landfall {
 
-std::vector<std::uint64_t> encode_forms(std::span<const ArrayForm> forms);
+/// An array's type and shape, as a checkpoint keeps them.
+struct SavedForm {
+  /// Signs and complex pairs are left out, since they change no value's bits. Structures and bytes
+  /// have the kind 0, since they may hold anything.
+  struct Type {
+    std::uint64_t kind = 0;
+    std::uint64_t bits = 0;
 
-/// How an array would get other values than were saved, or nothing. Either side may have no forms.
-std::string describe_other_form(std::span<const std::uint64_t> saved,
-                                std::span<const ArrayForm> forms);
+    bool operator==(const Type&) const = default;
+  };
+
+  Type type;
+  std::vector<std::uint64_t> extents;
+};
+
+SavedForm saved_form_of(const ArrayForm& form);
+
+/// How the array that `label` names would get other values than were saved, or nothing.
+std::string describe_other_form(const SavedForm& saved, const SavedForm& given,
+                                std::string_view label);
 
 }  // namespace landfall

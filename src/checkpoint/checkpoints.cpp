@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <map>
+#include <numeric>
 
 #include "base/format.hpp"
 #include "base/hash.hpp"
@@ -13,9 +15,12 @@
 namespace landfall {
 namespace {
 
+/// A longer table goes through a root, which takes three steps.
+constexpr std::size_t kMostBytesInVotes = 3 * kMaxVoteValues;
+
 /// Small enough for votes to carry, since a larger allreduce takes memory that one rank may lack.
 template <class Values>
-void take_maxima(const Job& job, Values& values) {
+void vote_on_maxima(const Job& job, Values& values) {
   constexpr std::size_t kAtOnce = kMaxVoteValues / sizeof values[0];
   for (std::size_t at = 0; at < values.size(); at += kAtOnce) {
     job.world().allreduce(std::span(values).subspan(at, std::min(kAtOnce, values.size() - at)),
@@ -33,29 +38,25 @@ std::string find_switches() {
   return path.substr(0, end);
 }
 
-/// By node, as each one's first rank has it.
-std::vector<Site> find_sites(const Job& job, const LauncherNumbers& numbers, bool is_first) {
-  std::vector<Site> sites(job.nodes());
-  if (is_first) {
-    sites[job.node()] = {hash_text(boot_id()),
-                         hash_text(host_name()),
-                         hash_text(settings_from_environment().failure_domain),
-                         hash_text(find_switches()),
-                         numbers.launcher,
-                         numbers.coordinates};
-  }
-  std::span bytes(reinterpret_cast<std::uint8_t*>(sites.data()), sites.size() * sizeof(Site));
-  take_maxima(job, bytes);
-  return sites;
+Site describe_site(const LauncherNumbers& numbers) {
+  return {hash_text(boot_id()),
+          hash_text(host_name()),
+          hash_text(settings_from_environment().failure_domain),
+          hash_text(find_switches()),
+          numbers.launcher,
+          numbers.coordinates};
 }
 
-/// Of second copies, and of third ones.
-std::array<std::vector<int>, 2> find_keepers(const Job& job, const LauncherNumbers& numbers) {
-  std::vector<int> node_of(job.size());
-  for (int rank = 0; rank < job.size(); ++rank) node_of[rank] = job.node_of(rank);
-  const bool is_first = std::ranges::find(node_of, job.node()) == node_of.begin() + job.rank();
-  const std::vector<Site> sites = find_sites(job, numbers, is_first);
-  return {choose_keepers(node_of, sites), choose_third_keepers(node_of, sites)};
+/// Throws Error(Code::mismatch) if a piece has anything that belongs to its rank alone.
+void require_portable(const Manifest& manifest, std::int64_t piece, int then, int now) {
+  const bool has_names = std::ranges::all_of(manifest.parts, &Part::has_name);
+  if (has_names && manifest.output.is_portable) return;
+  throw Error(
+      Code::mismatch,
+      fmt::format("cannot have the checkpoint: its job had {0} ranks, and this one has {1}, "
+                  "but rank {2} {3}. To go on from it, start {0} ranks",
+                  then, now, piece,
+                  has_names ? "had output files of its own" : "saved an array without a name"));
 }
 
 std::optional<HeldPiece> find_intact(const Offer& offer, int rank, const LongWork::Check& check) {
@@ -67,24 +68,51 @@ std::optional<HeldPiece> find_intact(const Offer& offer, int rank, const LongWor
 
 }  // namespace
 
+template <class T>
+void Checkpoints::take_maxima(std::vector<T>& table) {
+  if (std::span(table).size_bytes() <= kMostBytesInVotes) return vote_on_maxima(job_, table);
+  std::vector<std::array<std::uint64_t, 2>> entries;
+  for (std::size_t at = 0; at < table.size(); ++at) {
+    if (table[at] != 0) entries.push_back({at, table[at]});
+  }
+  entries.resize(job_.world().allreduce(entries.size(), Reduction::max));
+  if (entries.empty()) return;
+  decltype(entries) all(job_.rank() == 0 ? entries.size() * job_.size() : 0);
+  run(make_exchange(Pattern::gather, entries, all));
+  for (const auto [at, value] : all) table[at] = std::max(table[at], static_cast<T>(value));
+  run(make_exchange(Pattern::broadcast, table, table));
+}
+
 Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registration,
                          Outputs& outputs)
     : job_(job),
       registration_(registration),
       outputs_(outputs),
       holder_(job, registration),
-      launched_as_(job.size()),
       rooms_{Room(memory), Room(memory)} {
   const LauncherNumbers numbers = holder_.numbers();
-  const auto [seconds, thirds] = find_keepers(job, numbers);
+  std::vector<int> node_of(job.size());
+  for (int rank = 0; rank < job.size(); ++rank) node_of[rank] = job.node_of(rank);
+  // The sites follow in the same table, as each node's first rank has them.
+  constexpr std::size_t kWords = sizeof(Site) / sizeof(std::uint64_t);
+  launched_as_.resize(job.size() + kWords * job.nodes());
+  launched_as_[job.rank()] = registration.rank;
+  if (std::ranges::find(node_of, job.node()) == node_of.begin() + job.rank()) {
+    const Site own = describe_site(numbers);
+    std::memcpy(&launched_as_[job.size() + kWords * job.node()], &own, sizeof own);
+  }
+  take_maxima(launched_as_);
+  std::vector<Site> sites(job.nodes());
+  std::memcpy(static_cast<void*>(sites.data()), &launched_as_[job.size()],
+              sites.size() * sizeof(Site));
+  const std::vector<int> seconds = choose_keepers(node_of, sites);
+  const std::vector<int> thirds = choose_third_keepers(node_of, sites);
   keepers_ = {seconds[job.rank()], thirds[job.rank()]};
   std::erase(keepers_, -1);
   for (int rank = 0; rank < job.size(); ++rank) {
     if (seconds[rank] == job.rank() || thirds[rank] == job.rank()) wards_.push_back(rank);
     if (thirds[rank] == job.rank()) third_wards_.push_back(rank);
   }
-  launched_as_[job.rank()] = registration.rank;
-  take_maxima(job, launched_as_);
   const std::uint64_t run = numbers.run != 0 ? numbers.run : registration.id;
   const std::string& folder = registration.checkpoint_dir;
   outputs.attach({hash_text(registration.name, run),
@@ -103,7 +131,7 @@ void Checkpoints::note_refusal(const std::string& reason) const {
   holder_.note_refusal(reason);
 }
 
-void Checkpoints::save(std::uint64_t step, ConstArrays arrays, detail::Language language) {
+void Checkpoints::save(std::uint64_t step, const GivenParts& given, detail::Language language) {
   call_ = "checkpoint";
   if (disk_) {
     disk_->open(DiskCopies::Purpose::save);
@@ -113,10 +141,11 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays, detail::Language 
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
-  std::string output;
+  SavedOutput output;
   attempt([&] {
     try {
-      output = pack(outputs_.measure());
+      output.fields = pack(outputs_.measure());
+      output.is_portable = job_.rank() == 0 || unpack(output.fields).size() <= 1;
       outputs_.require_declared(language);
     } catch (const std::runtime_error& error) {
       const auto* const known = dynamic_cast<const Error*>(&error);
@@ -129,10 +158,12 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays, detail::Language 
       job_.check();
     }
   });
-  const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(arrays, output)};
+  const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(given, output)};
   attempt([&] { holder_.claim(); });
   catch_up();
-  if (agree(step, !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
+  // The vote that began this call has let the earlier puts and gets of all ranks land.
+  if (agree_on_names(list_signatures(given, true), step,
+                     !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
     room.is_laid_out = false;
     attempt([&] { room.own.resize(own.bytes); });
     room.theirs = announce(own, keepers_, wards_);
@@ -140,12 +171,8 @@ void Checkpoints::save(std::uint64_t step, ConstArrays arrays, detail::Language 
     make_room(step, own.bytes, room.theirs, !confirmed_);
     room.is_laid_out = true;
   }
-  // Only now have the earlier puts and gets of all ranks landed in the arrays.
-  write_sealed_image(arrays, output, room.own.bytes(), check_);
-  std::vector<HeldPiece> pieces = replicate(own.bytes, room.theirs);
-  pieces.push_back(room.own.place(own));
-  std::ranges::for_each(pieces, take_off_seal);
-  commit({step, std::move(pieces)});
+  write_sealed_image(given, output, room.own.bytes(), check_);
+  commit_new(step, own, room.theirs);
   if (progress_.moves) holder_.stop_to_move();
 }
 
@@ -212,8 +239,19 @@ std::vector<HeldPiece> Checkpoints::replicate(std::uint64_t own_bytes,
   return kept;
 }
 
+HeldPiece Checkpoints::commit_new(std::uint64_t step, const CheckpointPiece& own,
+                                  const std::vector<CheckpointPiece>& theirs) {
+  std::vector<HeldPiece> pieces = replicate(own.bytes, theirs);
+  pieces.push_back(spare().own.place(own));
+  std::ranges::for_each(pieces, take_off_seal);
+  commit({step, pieces});
+  return pieces.back();
+}
+
 void Checkpoints::commit(Offer checkpoint) {
-  for (auto& [piece, file] : checkpoint.pieces) piece.launched_as = launched_as_[piece.rank];
+  for (auto& [piece, file] : checkpoint.pieces)
+    piece.launched_as = static_cast<std::int64_t>(launched_as_[piece.rank]);
+  checkpoint.ranks = job_.size();
   ++progress_.sequence;
   holder_.store(progress_, checkpoint);
   if (disk_) {
@@ -233,39 +271,60 @@ void Checkpoints::commit(Offer checkpoint) {
   spare_ = 1 - spare_;
 }
 
-std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
+std::optional<std::uint64_t> Checkpoints::restore(GivenParts given) {
   call_ = "restore";
-  const std::optional<Offer> offer = agree_on_offer();
-  if (!offer) return std::nullopt;
+  while (const std::optional<Offer> offer = agree_on_offer(given)) {
+    if (offer->ranks == job_.size() ? restore_on_same_ranks(*offer, given)
+                                    : restore_on_other_ranks(*offer, given))
+      return offer->step;
+  }
+  return std::nullopt;
+}
 
+bool Checkpoints::restore_on_same_ranks(const Offer& offer, GivenParts& given) {
   // An earlier attempt's copies stay as they lie, if they are intact and where they belong: new
   // memory costs more than all the rest. This attempt's must leave their room to the next
   // checkpoint.
   const bool may_stay = !confirmed_ && !(disk_ && disk_->has_loaded());
   const int ranks = job_.size();
-  Offer rebuilt{offer->step, {}, offer->is_base};
-  std::vector<std::int32_t> is_missing(2 * ranks);
-  std::optional<HeldPiece> own = find_intact(*offer, job_.rank(), check_);
+  Offer rebuilt{offer.step, {}, offer.is_base};
+  std::vector<std::uint8_t> is_missing(2 * ranks);
+  std::optional<HeldPiece> own = find_intact(offer, job_.rank(), check_);
   is_missing[job_.rank()] = own ? 0 : 1;
   for (const int ward : wards_) {
     const std::optional<HeldPiece> kept =
-        may_stay ? find_intact(*offer, ward, check_) : std::nullopt;
+        may_stay ? find_intact(offer, ward, check_) : std::nullopt;
     if (kept) rebuilt.pieces.push_back(*kept);
     is_missing[ranks + ward] = kept ? 0 : 1;
   }
-  take_maxima(job_, is_missing);
+  take_maxima(is_missing);
   // A piece that one of its keepers lacks is sent to all of them.
   std::erase_if(rebuilt.pieces,
                 [&](const HeldPiece& held) { return is_missing[ranks + held.piece.rank] != 0; });
   std::vector<int> lacking = wards_;
   std::erase_if(lacking, [&](int ward) { return is_missing[ranks + ward] == 0; });
-  if (!fetch_missing(*offer, std::span(is_missing).first(ranks), own)) return restore(arrays);
+  if (!fetch_missing(offer, std::span(is_missing).first(ranks), own)) return false;
 
   HeldPiece image = own.value_or(HeldPiece{});
+  const bool has_boxes = std::ranges::any_of(given, &Part::is_decomposed, &GivenPart::part);
+  Manifest manifest;
+  attempt([&] {
+    manifest = read_manifest(image);
+    manifest.parts = match_parts(manifest.parts, given);
+  });
+  const auto has_its_box = [](const Part& saved, const GivenPart& each) {
+    return saved.box == each.part.box;
+  };
+  if (has_boxes && agree(offer.step, !std::ranges::equal(manifest.parts, given, has_its_box))) {
+    std::vector<int> readers(ranks);
+    std::iota(readers.begin(), readers.end(), 0);
+    Reshaping reshaping(given, ranks, std::move(readers));
+    reshaping.add_source(image, std::move(manifest.parts));
+    reshape(offer.step, reshaping, -1, manifest.output, given);
+    return true;
+  }
   const bool sends = is_missing[ranks + job_.rank()] != 0;
   attempt([&] {
-    const std::string misfit = describe_misfit(image, arrays);
-    if (!misfit.empty()) throw Error(Code::mismatch, misfit);
     if ((may_stay && !sends) || is_missing[job_.rank()] != 0) return;
     spare().own.resize(image.piece.bytes);
     copy_piece(image, spare().own.bytes(), check_);
@@ -273,16 +332,114 @@ std::optional<std::uint64_t> Checkpoints::restore(Arrays arrays) {
   });
   const auto theirs = announce(image.piece, sends ? keepers_ : std::vector<int>(), lacking);
   const std::uint64_t sent = sends ? image.piece.bytes : 0;
-  make_room(offer->step, sent, theirs, false);
+  make_room(offer.step, sent, theirs, false);
   std::ranges::move(replicate(sent, theirs), std::back_inserter(rebuilt.pieces));
   rebuilt.pieces.push_back(image);
   commit(std::move(rebuilt));
-  hand_out(image, arrays, offer->step);
-  return offer->step;
+  hand_out(image, given, offer.step);
+  return true;
 }
 
-void Checkpoints::hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t step) {
-  attempt([&] { restored_output_ = unpack(read_image(image, arrays)); });
+std::optional<Checkpoints::Reading> Checkpoints::share_out(const Offer& offer) {
+  // Of those that have a piece, the nearest to its share of the job reads it. So a node reads its
+  // own pieces before second copies, and few cells leave it.
+  const std::uint64_t ranks = job_.size();
+  std::vector<std::uint64_t> bids(offer.ranks);
+  std::map<int, HeldPiece> intact;
+  for (const HeldPiece& held : offer.pieces) {
+    const auto piece = static_cast<int>(held.piece.rank);
+    if (intact.contains(piece) || !is_intact(held, check_)) continue;
+    intact[piece] = held;
+    const std::uint64_t distance =
+        std::abs(held.piece.rank * job_.size() / offer.ranks - job_.rank());
+    bids[piece] = (ranks - distance) * ranks + job_.rank();
+  }
+  take_maxima(bids);
+  Reading reading;
+  std::vector<int> lost;
+  for (int piece = 0; piece < offer.ranks; ++piece) {
+    if (bids[piece] == 0) lost.push_back(piece);
+    reading.readers.push_back(static_cast<int>(bids[piece] % ranks));
+  }
+  if (!lost.empty()) {
+    note_lost_pieces(offer.step, lost);
+    return std::nullopt;
+  }
+  attempt([&] {
+    for (const auto& [piece, held] : intact) {
+      if (reading.readers[piece] != job_.rank()) continue;
+      const Manifest& manifest = reading.own.emplace_back(held, read_manifest(held)).second;
+      require_portable(manifest, piece, offer.ranks, job_.size());
+    }
+  });
+  agree(offer.step);
+  return reading;
+}
+
+template <class Values>
+void Checkpoints::broadcast(Values& values, int root) {
+  values.resize(job_.world().allreduce(job_.rank() == root ? values.size() : 0, Reduction::max));
+  run(make_exchange(Pattern::broadcast, values, values, root));
+}
+
+bool Checkpoints::restore_on_other_ranks(const Offer& offer, GivenParts& given) {
+  const std::optional<Reading> reading = share_out(offer);
+  if (!reading) return false;
+  const int root = reading->readers[0];
+  Reshaping reshaping(given, job_.size(), reading->readers);
+  attempt([&] {
+    if (!are_all_named(given)) {
+      throw Error(
+          Code::mismatch,
+          fmt::format("passes an array without a name, but the checkpoint's job had {} ranks",
+                      offer.ranks));
+    }
+    for (const auto& [held, manifest] : reading->own)
+      reshaping.add_source(held, match_parts(manifest.parts, given));
+  });
+  agree(offer.step);
+  std::string output = job_.rank() == root ? reading->own[0].second.output.fields : "";
+  broadcast(output, root);
+  // The first field tells of the run, and the rest of rank 0's own files.
+  if (job_.rank() != 0 && !output.empty()) output = pack({unpack(output).front()});
+  reshape(offer.step, reshaping, root, {output}, given);
+  return true;
+}
+
+void Checkpoints::reshape(std::uint64_t step, Reshaping& reshaping, int root,
+                          const SavedOutput& output, GivenParts& given) {
+  Counts layouts = reshaping.list_layouts();
+  take_maxima(layouts);
+  Counts boxes = reshaping.list_boxes(layouts);
+  take_maxima(boxes);
+  // New memory costs more than copies, so the cells pass through the two areas of the next piece.
+  Area& room = spare().kept;
+  Area& image = spare().own;
+  const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(given, output)};
+  attempt([&] {
+    reshaping.plan(boxes);
+    room.resize(reshaping.room_bytes());
+    reshaping.pack(room.bytes(), check_);
+    image.resize(own.bytes);  // A source may have lain there.
+  });
+  agree(step);
+  const std::span plain = room.bytes().first(reshaping.plain_bytes());
+  if (root >= 0) run(make_exchange(Pattern::broadcast, plain, plain, root));
+  run(make_exchange(Pattern::alltoallv, room.bytes().subspan(plain.size()), image.bytes(), 0,
+                    {reshaping.to()}, {reshaping.from()}));
+  write_sealed_image(reshaping.unpack(image.bytes(), room.bytes(), check_), output, image.bytes(),
+                     check_);
+  const std::vector<CheckpointPiece> theirs = announce(own, keepers_, wards_);
+  make_room(step, own.bytes, theirs, false);
+  hand_out(commit_new(step, own, theirs), given, step);
+}
+
+void Checkpoints::hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step) {
+  attempt([&] {
+    const Manifest manifest = read_manifest(image);
+    read_parts(image, match_parts(manifest.parts, given), given);
+    restored_output_ = unpack(manifest.output.fields);
+  });
   const bool is_whole = !error_;
   try {
     agree(step);  // No rank may put to the arrays, or get from them, before all are filled.
@@ -294,30 +451,74 @@ void Checkpoints::hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t 
 
 std::vector<std::size_t> Checkpoints::saved_sizes() {
   call_ = "saved_sizes";
-  const std::optional<Offer> offer = agree_on_offer();
+  const std::optional<Offer> offer = agree_on_offer({});
   if (!offer) return {};
+  std::vector<std::size_t> sizes;
+  if (offer->ranks != job_.size()) {
+    const std::optional<Reading> reading = share_out(*offer);
+    if (!reading) return saved_sizes();
+    if (job_.rank() == reading->readers[0]) {
+      for (const Part& part : reading->own[0].second.parts)
+        sizes.push_back(part.is_decomposed() ? 0 : part.bytes);
+    }
+    broadcast(sizes, reading->readers[0]);
+    return sizes;
+  }
   std::optional<HeldPiece> own = find_intact(*offer, job_.rank(), check_);
-  std::vector<std::int32_t> is_missing(job_.size());
+  std::vector<std::uint8_t> is_missing(job_.size());
   is_missing[job_.rank()] = own ? 0 : 1;
-  take_maxima(job_, is_missing);
+  take_maxima(is_missing);
   if (!fetch_missing(*offer, is_missing, own)) return saved_sizes();
-  return read_sizes(own.value_or(HeldPiece{}));
+  for (const Part& part : read_manifest(own.value_or(HeldPiece{})).parts)
+    sizes.push_back(part.bytes);
+  return sizes;
 }
 
-std::optional<Offer> Checkpoints::agree_on_offer() {
+bool Checkpoints::agree_on_names(const std::vector<Signature>& signatures,
+                                 std::optional<std::uint64_t> step, bool raise) {
+  std::uint64_t hash = 0;
+  for (const Signature& each : signatures) hash = hash_of(hash, each.form, each.values);
+  signatures_ = {hash, ~hash};
+  const bool is_raised = agree(step, raise);
+  if (signatures_[0] == ~signatures_[1]) return is_raised;
+
+  std::vector<std::uint64_t> ranges;
+  for (std::size_t at = 0, most = job_.world().allreduce(signatures.size(), Reduction::max);
+       at < most; ++at) {
+    const Signature each = at < signatures.size() ? signatures[at] : Signature{};
+    ranges.insert(ranges.end(), {each.form, ~each.form, each.values, ~each.values});
+  }
+  vote_on_maxima(job_, ranges);
+  attempt([&] {
+    for (std::size_t at = 0; at < signatures.size(); ++at) {
+      const auto refuse_if = [&](std::size_t range, std::string_view why) {
+        if (ranges[4 * at + range] == ~ranges[4 * at + range + 1]) return;
+        throw Error(Code::mismatch, fmt::format("passes array '{}'{}", signatures[at].name, why));
+      };
+      refuse_if(0,
+                ", but not all ranks pass it in that place, with one type, size and decomposition");
+      refuse_if(2,
+                " with other bytes than another rank. Without a decomposition it must be the same "
+                "on all, a structure's padding too");
+    }
+  });
+  return agree(step);
+}
+
+std::optional<Offer> Checkpoints::agree_on_offer(const GivenParts& given) {
   vacate_spare();
   spare().is_laid_out = false;  // Missing pieces pass through it.
   catch_up();
   std::optional<Offer> offer = confirmed_;
   if (!offer && loss_.empty()) attempt([&] { offer = holder_.fetch(); });
-  agree(offer ? std::optional(offer->step) : std::nullopt);
+  agree_on_names(list_signatures(given, false), offer ? std::optional(offer->step) : std::nullopt);
   if (offer) {
     if (disk_) disk_->open(DiskCopies::Purpose::resume_from_memory);
     return offer;
   }
   if (holder_.has_lost_checkpoint())
     loss_ = "the last checkpoint is lost with the launchers that held it";
-  if (disk_) offer = disk_->load();
+  if (disk_) offer = disk_->load(are_all_named(given));
   if (!offer && holder_.has_lost_checkpoint())
     holder_.note_refusal("finds no checkpoint, though its job has had one");
   if (!offer && !loss_.empty()) give_up();
@@ -338,31 +539,37 @@ void Checkpoints::give_up() const {
   throw Error(Code::startup, cause);
 }
 
-bool Checkpoints::fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
+void Checkpoints::note_lost_pieces(std::uint64_t step, const std::vector<int>& ranks) {
+  loss_ = fmt::format("the checkpoint of step {} is lost: no intact copy is left for {}", step,
+                      name_all("rank", ranks));
+  // Within an attempt, the writers may still be at work. The next one goes back to the disk.
+  if (!disk_ || confirmed_ || disk_->has_loaded()) give_up();
+}
+
+bool Checkpoints::fetch_missing(const Offer& offer, std::span<const std::uint8_t> is_missing,
                                 std::optional<HeldPiece>& own) {
   if (std::ranges::count(is_missing, 1) == 0) return true;
   std::map<std::int64_t, HeldPiece> supplies;
-  std::vector<std::int32_t> supplier(job_.size(), -1);
+  std::vector<std::uint32_t> offers(job_.size());  // One more than the supplier.
   attempt([&] {
     for (const HeldPiece& held : offer.pieces) {
       const std::int64_t rank = held.piece.rank;
       if (is_missing[rank] == 0 || supplies.contains(rank) || !is_intact(held, check_)) continue;
       supplies[rank] = held;
-      supplier[rank] = job_.rank();
+      offers[rank] = job_.rank() + 1;
     }
   });
   agree(offer.step);
-  take_maxima(job_, supplier);
+  take_maxima(offers);
+  std::vector<int> supplier(offers.begin(), offers.end());
+  for (int& each : supplier) --each;
 
   std::vector<int> lost;
   for (int rank = 0; rank < job_.size(); ++rank) {
     if (is_missing[rank] != 0 && supplier[rank] < 0) lost.push_back(rank);
   }
   if (!lost.empty()) {
-    loss_ = fmt::format("the checkpoint of step {} is lost: no intact copy is left for {}",
-                        offer.step, name_all("rank", lost));
-    // Within an attempt, the writers may still be at work. The next one goes back to the disk.
-    if (!disk_ || confirmed_ || disk_->has_loaded()) give_up();
+    note_lost_pieces(offer.step, lost);
     return false;
   }
   // An heir may have the pieces of many nodes, and no memory for a copy of all. So in each round, a
@@ -407,8 +614,13 @@ void Checkpoints::exchange(Bytes sent, const std::vector<int>& targets,
   Counts to(job_.size());
   for (const int target : targets) to[target] = sent.size();
   const Counts starts(job_.size());
+  run(make_exchange(Pattern::alltoallv, targets.empty() ? Bytes() : sent, received, 0, {to, starts},
+                    {from}));
+}
+
+void Checkpoints::run(const Exchange& exchange) {
   try {
-    job_.world().alltoallv(targets.empty() ? Bytes() : sent, {to, starts}, received, {from});
+    job_.world().run(exchange);
   } catch (const Error& error) {
     if (error.ends_job()) throw;
     if (error.code() != Code::mismatch) {
@@ -436,7 +648,7 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
   const std::optional<Error> mine = std::exchange(error_, std::nullopt);
   const std::uint64_t ranks = job_.size();
   // The largest of a value and of its complement give its range.
-  std::array<std::uint64_t, 10> all = {mine ? ranks - job_.rank() : 0,
+  std::array<std::uint64_t, 12> all = {mine ? ranks - job_.rank() : 0,
                                        step.value_or(0),
                                        ~step.value_or(0),
                                        step ? 1U : 0U,
@@ -445,10 +657,13 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
                                        progress_.sequence,
                                        progress_.input[0],
                                        progress_.input[1],
-                                       progress_.moves ? 1U : 0U};
+                                       progress_.moves ? 1U : 0U,
+                                       signatures_[0],
+                                       signatures_[1]};
   job_.world().allreduce(all, Reduction::max);
   const auto [failing, highest, not_lowest, some_have_it, some_lack_it, raised, sequence, extent,
-              hash, moves] = all;
+              hash, moves, signature, not_signature] = all;
+  signatures_ = {signature, not_signature};
   progress_ = {sequence, {extent, hash}, moves != 0};
   if (failing == 0 && highest == ~not_lowest && some_have_it != some_lack_it) return raised != 0;
 
@@ -469,7 +684,7 @@ bool Checkpoints::agree(std::optional<std::uint64_t> step, bool raise) {
     first[0] = static_cast<std::uint8_t>(mine->code());
     std::string_view(mine->what()).copy(text, first.size() - 2);
   }
-  take_maxima(job_, first);
+  vote_on_maxima(job_, first);
   if (static_cast<Code>(first[0]) == Code::out_of_memory) registration_.note_shortage(rank);
   throw Error(static_cast<Code>(first[0]), fmt::format("{}: rank {} {}", call_, rank, text), 0,
               rank, job_.node_of(rank));

@@ -8,6 +8,7 @@
 #include "checkpoint/holder.hpp"
 #include "checkpoint/image.hpp"
 #include "checkpoint/outputs.hpp"
+#include "checkpoint/reshaping.hpp"
 #include "landfall/job.hpp"
 
 namespace landfall {
@@ -20,8 +21,8 @@ class Checkpoints {
  public:
   Checkpoints(Job& job, Memory& memory, const Registration& registration, Outputs& outputs);
 
-  void save(std::uint64_t step, ConstArrays arrays, detail::Language language);
-  std::optional<std::uint64_t> restore(Arrays arrays);
+  void save(std::uint64_t step, const GivenParts& given, detail::Language language);
+  std::optional<std::uint64_t> restore(GivenParts given);
   /// What the checkpoint of the last restore() has of the output files.
   const Fields& restored_output() const { return restored_output_; }
   /// If the program now gives up, no restart would help.
@@ -49,18 +50,37 @@ class Checkpoints {
     std::uint64_t sequence = 0;  ///< Of the checkpoint in `own`, until the next one is begun.
   };
 
+  /// Who reads the pieces of a checkpoint that another number of ranks has made.
+  struct Reading {
+    std::vector<int> readers;  ///< By piece.
+    std::vector<std::pair<HeldPiece, Manifest>> own;
+  };
+
   Room& spare() { return rooms_[spare_]; }
 
   /// Before anything changes the spare room.
   void vacate_spare();
   /// Asks the launcher for `progress_`. An agree() must follow.
   void catch_up();
-  std::optional<Offer> agree_on_offer();
+  std::optional<Offer> agree_on_offer(const GivenParts& given);
+  /// agree(), which also throws unless all ranks give the same named arrays.
+  bool agree_on_names(const std::vector<Signature>& signatures, std::optional<std::uint64_t> step,
+                      bool raise = false);
+  // These three give false or nothing if the checkpoint is lost.
+  bool restore_on_same_ranks(const Offer& offer, GivenParts& given);
+  bool restore_on_other_ranks(const Offer& offer, GivenParts& given);
+  std::optional<Reading> share_out(const Offer& offer);
+  /// Sets `loss_`, and ends the job unless the disk may yet have a checkpoint.
+  void note_lost_pieces(std::uint64_t step, const std::vector<int>& ranks);
+  /// Makes this rank's piece anew, commits that, and hands it out. `root` has the arrays without a
+  /// decomposition for all ranks, or is -1 if each has its own.
+  void reshape(std::uint64_t step, Reshaping& reshaping, int root, const SavedOutput& output,
+               GivenParts& given);
   /// Ends the job, since a checkpoint that was confirmed is nowhere to be had.
   [[noreturn]] void give_up() const;
   /// Brings each rank that lacks its own piece the other copy, into the spare room. If there is
   /// none, it sets `loss_` and returns false.
-  bool fetch_missing(const Offer& offer, std::span<const std::int32_t> is_missing,
+  bool fetch_missing(const Offer& offer, std::span<const std::uint8_t> is_missing,
                      std::optional<HeldPiece>& own);
   /// Sends `supply` to the rank that lacks it, and gets this rank's own from `source`, if it has
   /// any.
@@ -76,11 +96,22 @@ class Checkpoints {
   /// Sends so much of the spare room's own piece to the keepers, and receives `theirs`.
   std::vector<HeldPiece> replicate(std::uint64_t own_bytes,
                                    const std::vector<CheckpointPiece>& theirs);
+  /// Replicates and commits the sealed image in the spare room, and gives it as a piece.
+  HeldPiece commit_new(std::uint64_t step, const CheckpointPiece& own,
+                       const std::vector<CheckpointPiece>& theirs);
   void commit(Offer checkpoint);
   /// Fills the arrays from a checkpoint that is committed.
-  void hand_out(const HeldPiece& image, Arrays arrays, std::uint64_t step);
+  void hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step);
 
-  /// Gives each of `targets` all of `sent`. That takes memory. If one rank has none, all throw.
+  /// That takes memory. If one rank has none, all throw.
+  void run(const Exchange& exchange);
+  /// In at most three steps, for a table of any length in which each rank has set a few entries.
+  template <class T>
+  void take_maxima(std::vector<T>& table);
+  /// Of values whose number only `root` knows.
+  template <class Values>
+  void broadcast(Values& values, int root);
+  /// Gives each of `targets` all of `sent`.
   void exchange(Bytes sent, const std::vector<int>& targets, std::span<std::byte> received,
                 const Counts& from);
   /// Keeps what `work` throws for agree(). Does nothing if there is such an error already.
@@ -97,14 +128,16 @@ class Checkpoints {
   Holder holder_;
   std::optional<DiskCopies> disk_;
   std::vector<int> keepers_;
-  std::vector<int> wards_;                 ///< The ranks whose keeper this is.
-  std::vector<int> third_wards_;           ///< Those of them that have another keeper first.
-  std::vector<std::int32_t> launched_as_;  ///< As in CheckpointPiece, by rank.
+  std::vector<int> wards_;                  ///< The ranks whose keeper this is.
+  std::vector<int> third_wards_;            ///< Those of them that have another keeper first.
+  std::vector<std::uint64_t> launched_as_;  ///< As in CheckpointPiece, by rank.
   std::array<Room, 2> rooms_;
   int spare_ = 0;
   std::optional<Offer> confirmed_;
   std::string loss_;          ///< Why the memory has no checkpoint, though one was confirmed.
   AttemptProgress progress_;  ///< As of the last commit, or of a later one by another Job.
+  /// The largest hash of the named arrays that agree() has met, and the largest complement.
+  std::array<std::uint64_t, 2> signatures_{};
   const char* call_ = "";
   std::optional<Error> error_;
 };

@@ -151,11 +151,11 @@ bool DiskCopies::claim(Purpose purpose) {
   // Only a job that needs the disk's checkpoint has to wait for a disk that stalls.
   const Duration patience =
       purpose == Purpose::load ? settings_.startup_timeout : settings_.silence;
-  const WriterLine::Answer answer =
-      line_->ask(disk::kOpen,
-                 fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program,
-                           self.commands, self.command, numbers.run, numbers.attempt, view_),
-                 patience);
+  const WriterLine::Answer answer = line_->ask(
+      disk::kOpen,
+      fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program, self.commands,
+                self.command, numbers.run, numbers.attempt, view_, takes_any_ranks_),
+      patience);
   is_repeat_ = answer.kind == disk::kRepeated;
   if (is_repeat_) {
     log_line("{}", answer.values.at(0));
@@ -182,12 +182,13 @@ WriterLine::Answer DiskCopies::read(const char* kind, const Fields& arguments) {
                                : answer.values.at(0)));
 }
 
-std::optional<Offer> DiskCopies::load() {
+std::optional<Offer> DiskCopies::load(bool takes_any_ranks) {
   if (loaded_) return loaded_;
+  takes_any_ranks_ = takes_any_ranks;
   open(Purpose::load);
   bool has_met_damage = false;
   for (Fields key = fields_of(disk::kAfterAll.claim, 0, 0);; has_met_damage = true) {
-    std::array<std::uint64_t, 5> newest{};
+    std::array<std::uint64_t, 6> newest{};
     if (job_.rank() == 0) {
       const WriterLine::Answer answer = read(disk::kNewest, key);
       if (answer.kind == disk::kDamaged) give_up(answer.values.at(0));
@@ -195,7 +196,7 @@ std::optional<Offer> DiskCopies::load() {
         newest.at(at) = number_at(answer.values, at);
     }
     job_.world().allreduce(newest, Reduction::max);
-    const auto [damaged, claim, sequence, id, step] = newest;
+    const auto [damaged, claim, sequence, id, step, ranks] = newest;
     has_met_damage |= damaged != 0;
     has_found_nothing_ = claim == 0 && !has_met_damage;
     if (has_found_nothing_) return std::nullopt;
@@ -207,35 +208,50 @@ std::optional<Offer> DiskCopies::load() {
       give_up(loss);
     }
     key = fields_of(claim, sequence, id);
-    const std::optional<HeldPiece> own = load_piece(key, step);
-    if (!own) continue;
+    loaded_ = load_pieces(key, step, ranks);
+    if (!loaded_) continue;
     if (job_.rank() == 0) {
       line_->ask(disk::kRestored, key, settings_.silence);
       log_line("going back to the {}checkpoint of step {} in {}", has_met_damage ? "older " : "",
                step, registration_.checkpoint_dir);
     }
-    return loaded_ = Offer{step, {*own}};
+    return loaded_;
   }
 }
 
-std::optional<HeldPiece> DiskCopies::load_piece(const Fields& key, std::uint64_t step) {
-  HeldPiece own;
+std::optional<Offer> DiskCopies::load_pieces(const Fields& key, std::uint64_t step,
+                                             std::uint64_t ranks) {
+  Offer offer{.step = step, .pieces = {}, .ranks = static_cast<int>(ranks)};
   WriterLine::Answer answer;
+  const auto ask = [&](const char* kind, const CheckpointPiece& piece) {
+    Fields arguments = key;
+    arguments.insert(arguments.end(), {field_of(piece.rank), field_of(piece.offset)});
+    answer = read(kind, arguments);
+    return answer.kind == disk::kAnswer;
+  };
   together_([&] {
-    answer = read(disk::kDescribe, key);
-    if (answer.kind != disk::kAnswer) return;
-    aside_.resize(number_at(answer.values, 0));
-    own = aside_.place({job_.rank(), aside_.bytes().size(), number_at(answer.values, 1)});
-    Fields where = key;
-    where.push_back(field_of(own.piece.offset));
-    answer = read(disk::kLoad, where);
+    const auto first_of = [&](int rank) {
+      return static_cast<std::int64_t>(divide_up(rank * ranks, job_.size()));
+    };
+    std::vector<CheckpointPiece> pieces;
+    std::uint64_t bytes = 0;
+    for (std::int64_t rank = first_of(job_.rank()); rank < first_of(job_.rank() + 1); ++rank) {
+      if (!ask(disk::kDescribe, {rank})) return;
+      pieces.push_back({rank, number_at(answer.values, 0), number_at(answer.values, 1), bytes});
+      bytes += pieces.back().bytes;
+    }
+    aside_.resize(bytes);
+    for (const CheckpointPiece& piece : pieces) {
+      if (!ask(disk::kLoad, offer.pieces.emplace_back(aside_.place(piece, piece.offset)).piece))
+        return;
+    }
   });
   const int first_damaged = job_.world().allreduce(
       answer.kind == disk::kDamaged ? job_.rank() : job_.size(), Reduction::min);
   if (first_damaged == job_.rank())
     log_line("passing over the checkpoint of step {}: {}", step, answer.values.at(0));
   if (first_damaged < job_.size()) return std::nullopt;
-  return own;
+  return offer;
 }
 
 void DiskCopies::send_orders() {

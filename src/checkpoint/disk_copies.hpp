@@ -21,9 +21,9 @@ class DiskCopies {
 
   /// Claims the folder, unless that is done. Throws Error(Code::mismatch) if it is not this job's.
   void open(Purpose purpose);
-  /// The newest checkpoint that is whole on disk, with this rank's own piece. Unless it is
-  /// forgotten, the next checkpoint is taken for its restore, and is not written again.
-  std::optional<Offer> load();
+  /// The newest checkpoint that is whole on disk, with this rank's share of its pieces. Unless it
+  /// is forgotten, the next checkpoint is taken for its restore, and is not written again.
+  std::optional<Offer> load(bool takes_any_ranks);
   bool has_loaded() const { return loaded_.has_value(); }
   bool has_found_nothing() const { return has_found_nothing_; }
   void forget_loaded();
@@ -55,7 +55,7 @@ class DiskCopies {
   /// Gives the answer if it is one, or says that the data is damaged. Otherwise ends the job.
   WriterLine::Answer read(const char* kind, const Fields& arguments);
   /// Nothing if any rank's piece is damaged.
-  std::optional<HeldPiece> load_piece(const Fields& key, std::uint64_t step);
+  std::optional<Offer> load_pieces(const Fields& key, std::uint64_t step, std::uint64_t ranks);
   [[noreturn]] void refuse(Code code, const std::string& reason) const;
   [[noreturn]] void give_up(const std::string& reason) const;
   std::string describe_stall(Duration waited) const;
@@ -72,12 +72,13 @@ class DiskCopies {
   bool has_ended_ = false;
   bool has_found_nothing_ = false;
   bool is_repeat_ = false;
+  bool takes_any_ranks_ = false;
   bool is_checked_ = false;    ///< Whether check_nodes() has had its answer.
   bool awaits_claim_ = false;  ///< Node 0's writer has not answered kOpen.
   bool is_stalled_ = false;    ///< This rank has given up waiting for its writer.
   std::uint64_t view_ = 0;     ///< As in Tenancy.
-  /// Holds a piece that was loaded, or one that two later checkpoints have overtaken on its way to
-  /// the disk.
+  /// Holds the pieces that were loaded, or one that two later checkpoints have overtaken on its way
+  /// to the disk.
   Area aside_;
   std::optional<Offer> loaded_;
   std::uint64_t target_ = 0;  ///< As in disk::next_target().

@@ -180,7 +180,7 @@ std::optional<Offer> Holder::fetch() {
   has_lost_checkpoint_ = answer.at(0) == kLostAnswer;
   if (answer.at(0) == kNothingAnswer || has_lost_checkpoint_) return std::nullopt;
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
-  Offer offer{number_at(answer, 1), {}, true};
+  Offer offer{number_at(answer, 1), {}, true, job_.size()};
   while (offer.pieces.size() < number_at(answer, 2)) {
     Packet packet = receive(answers);
     unpack_pieces(packet.bytes, std::make_shared<const Fd>(std::move(packet.attached)),

@@ -17,6 +17,7 @@ struct Offer {
   std::uint64_t step = 0;
   std::vector<HeldPiece> pieces;
   bool is_base = false;  ///< An earlier attempt left these bytes with the launchers.
+  int ranks = 0;         ///< Of the job that made it.
 };
 
 /// How far the attempt has come.

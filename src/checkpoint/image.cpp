@@ -1,9 +1,6 @@
 #include "checkpoint/image.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <numeric>
 
 #include "base/copy.hpp"
 #include "checkpoint/disk/format.hpp"
@@ -34,28 +31,88 @@ void read(const HeldPiece& image, std::uint64_t at, std::span<std::byte> into) {
           Code::invalid_argument);
 }
 
-std::string block_of(std::string_view output) {
-  if (output.empty()) return "";
-  const std::uint64_t size = output.size();
-  return std::string(reinterpret_cast<const char*>(&size), sizeof size) += output;
+void put(std::vector<std::byte>& bytes, std::uint64_t number) { append(bytes, bytes_of(number)); }
+
+void put_block(std::vector<std::byte>& bytes, const auto& block) {
+  put(bytes, block.size());
+  append(bytes, std::as_bytes(std::span(block)));
 }
 
-/// Output follows the forms, which must then be there.
-std::vector<std::uint64_t> forms_of(ConstArrays arrays, std::string_view output) {
-  if (!arrays.forms.empty() || output.empty()) return encode_forms(arrays.forms);
-  return encode_forms(std::vector<ArrayForm>(arrays.bytes.size()));
+// What an earlier release has left out reads as zeroes.
+
+std::uint64_t take_number(Bytes& bytes) { return take<std::uint64_t>(bytes).value_or(0); }
+
+Bytes take_block(Bytes& bytes) {
+  const std::uint64_t wanted = take_number(bytes);
+  const std::uint64_t count = std::min(wanted, bytes.size());
+  return std::exchange(bytes, bytes.subspan(count)).first(count);
+}
+
+std::string take_text(Bytes& bytes) {
+  const Bytes text = take_block(bytes);
+  return {reinterpret_cast<const char*>(text.data()), text.size()};
+}
+
+std::vector<std::byte> encode_name(const Part& part) {
+  std::vector<std::byte> bytes;
+  put_block(bytes, part.name);
+  put_block(bytes, part.tag);
+  for (const std::uint64_t number :
+       {part.checksums[0], part.checksums[1], part.element_bytes, part.layers, part.layout})
+    put(bytes, number);
+  put(bytes, 3 * sizeof(std::uint64_t) * part.shape.size());
+  for (int d = 0; d < part.shape.size(); ++d) {
+    for (const Indices* each : {&part.shape, &part.box.first, &part.box.count})
+      put(bytes, (*each)[d]);
+  }
+  return bytes;
+}
+
+void decode_name(Bytes bytes, Part& part) {
+  part.name = take_text(bytes);
+  part.tag = take_text(bytes);
+  for (std::uint64_t* number :
+       {part.checksums.data(), &part.checksums[1], &part.element_bytes, &part.layers, &part.layout})
+    *number = take_number(bytes);
+  for (Bytes dimensions = take_block(bytes); !dimensions.empty();) {
+    for (Indices* each : {&part.shape, &part.box.first, &part.box.count})
+      each->push_back(static_cast<std::int64_t>(take_number(dimensions)));
+  }
+}
+
+/// What follows the parts.
+std::vector<std::byte> encode_tail(const std::vector<Part>& parts, const SavedOutput& output) {
+  const bool has_names = parts.empty() || std::ranges::any_of(parts, &Part::has_name);
+  std::vector<std::byte> bytes;
+  for (const Part& part : parts) {
+    for (const std::uint64_t number :
+         {part.form.type.kind, part.form.type.bits, part.form.extents.size()})
+      put(bytes, number);
+    append(bytes, std::as_bytes(std::span(part.form.extents)));
+  }
+  if (has_names || !output.fields.empty()) put_block(bytes, output.fields);
+  if (!has_names) return bytes;
+  put(bytes, output.is_portable ? 1 : 0);
+  for (const Part& part : parts) put_block(bytes, encode_name(part));
+  return bytes;
+}
+
+std::vector<Part> parts_of(const GivenParts& given) {
+  std::vector<Part> parts(given.size());
+  std::ranges::transform(given, parts.begin(), &GivenPart::part);
+  return parts;
 }
 
 }  // namespace
 
-std::uint64_t sealed_size(ConstArrays arrays, std::string_view output) {
-  std::uint64_t size = header_size(arrays.bytes.size()) + sizeof(CheckpointPiece::checksum);
-  for (const Bytes array : arrays.bytes) size += array.size();
-  return size + forms_of(arrays, output).size() * sizeof(std::uint64_t) + block_of(output).size();
+std::uint64_t sealed_size(const GivenParts& given, const SavedOutput& output) {
+  std::uint64_t size = header_size(given.size()) + sizeof(CheckpointPiece::checksum);
+  for (const GivenPart& each : given) size += each.part.bytes;
+  return size + encode_tail(parts_of(given), output).size();
 }
 
-void write_sealed_image(ConstArrays arrays, std::string_view output, std::span<std::byte> image,
-                        const LongWork::Check& check) {
+void write_sealed_image(const GivenParts& given, const SavedOutput& output,
+                        std::span<std::byte> image, const LongWork::Check& check) {
   LongWork work(check);
   std::uint64_t checksum = 0;
   const auto write = [&](Bytes source) {
@@ -67,13 +124,22 @@ void write_sealed_image(ConstArrays arrays, std::string_view output, std::span<s
       work.count(slice.size());
     }
   };
-  write(bytes_of(std::uint64_t{arrays.bytes.size()}));
-  for (const Bytes array : arrays.bytes) write(bytes_of(std::uint64_t{array.size()}));
-  for (const Bytes array : arrays.bytes) write(array);
-  const std::vector<std::uint64_t> forms = forms_of(arrays, output);
-  write(std::as_bytes(std::span(forms)));
-  const std::string block = block_of(output);
-  write(std::as_bytes(std::span(block)));
+  std::vector<Part> parts = parts_of(given);
+  write(bytes_of(std::uint64_t{parts.size()}));
+  for (const Part& part : parts) write(bytes_of(part.bytes));
+  std::vector<std::byte> buffer;
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    const GivenPart& each = given[index];
+    const std::uint64_t before = checksum;
+    if (each.cells.empty()) write(each.array.first(each.part.bytes));
+    for (std::uint64_t at = 0; at < each.cells.bytes(); at += kSlice) {
+      buffer.resize(std::min(kSlice, each.cells.bytes() - at));
+      each.cells.pack(each.array.data(), at, buffer);
+      write(buffer);
+    }
+    parts[index].checksums = {before, checksum};
+  }
+  write(encode_tail(parts, output));
   std::ranges::copy(bytes_of(checksum), image.begin());
   finish_streaming();
 }
@@ -107,49 +173,39 @@ void copy_piece(const HeldPiece& image, std::span<std::byte> into, const LongWor
   }
 }
 
-std::vector<std::size_t> read_sizes(const HeldPiece& image) {
+Manifest read_manifest(const HeldPiece& image) {
   std::uint64_t count = 0;
   read(image, 0, std::as_writable_bytes(std::span(&count, 1)));
-  std::vector<std::size_t> sizes(count);
+  std::vector<std::uint64_t> sizes(count);
   read(image, sizeof count, std::as_writable_bytes(std::span(sizes)));
-  return sizes;
+  Manifest manifest;
+  std::uint64_t end = header_size(count);
+  for (const std::uint64_t bytes : sizes)
+    manifest.parts.push_back({.bytes = bytes, .offset = std::exchange(end, end + bytes)});
+  std::vector<std::byte> tail(image.piece.bytes - end);
+  read(image, end, tail);
+  Bytes rest = tail;
+  for (Part& part : manifest.parts) {
+    part.form.type = {take_number(rest), take_number(rest)};
+    for (auto left = take_number(rest); left > 0 && !rest.empty(); --left)
+      part.form.extents.push_back(take_number(rest));
+  }
+  manifest.output = {take_text(rest), take_number(rest) != 0};
+  for (Part& part : manifest.parts) decode_name(take_block(rest), part);
+  return manifest;
 }
 
-std::string describe_misfit(const HeldPiece& image, Arrays arrays) {
-  const std::vector<std::size_t> saved = read_sizes(image);
-  if (saved.size() != arrays.bytes.size()) {
-    return fmt::format("passes {} array{}, but saved {}", arrays.bytes.size(),
-                       arrays.bytes.size() == 1 ? "" : "s", saved.size());
+void read_parts(const HeldPiece& image, const std::vector<Part>& saved, const GivenParts& given) {
+  std::vector<std::byte> buffer(kSlice);
+  for (std::size_t index = 0; index < given.size(); ++index) {
+    const GivenPart& each = given[index];
+    if (each.cells.empty()) read(image, saved[index].offset, each.array.first(each.part.bytes));
+    for (std::uint64_t at = 0; at < each.cells.bytes(); at += kSlice) {
+      const std::span slice(buffer.data(), std::min(kSlice, each.cells.bytes() - at));
+      read(image, saved[index].offset + at, slice);
+      each.cells.unpack(slice, at, each.array.data());
+    }
   }
-  for (std::size_t index = 0; index < saved.size(); ++index) {
-    if (saved[index] == arrays.bytes[index].size()) continue;
-    return fmt::format("passes {} bytes as array {} of {}, but saved {} bytes",
-                       arrays.bytes[index].size(), index + 1, saved.size(), saved[index]);
-  }
-  const std::uint64_t end = std::reduce(saved.begin(), saved.end(), header_size(saved.size()));
-  std::vector<std::uint64_t> forms((image.piece.bytes - end) / sizeof(std::uint64_t));
-  read(image, end, std::as_writable_bytes(std::span(forms)));
-  return describe_other_form(forms, arrays.forms);
-}
-
-std::string read_image(const HeldPiece& image, Arrays arrays) {
-  std::uint64_t at = header_size(arrays.bytes.size());
-  for (const std::span<std::byte> array : arrays.bytes)
-    read(image, std::exchange(at, at + array.size()), array);
-  const auto next_number = [&] {
-    std::uint64_t number = 0;
-    if (at < image.piece.bytes) read(image, at, std::as_writable_bytes(std::span(&number, 1)));
-    at += sizeof number;
-    return number;
-  };
-  for (std::size_t form = 0; form < arrays.bytes.size(); ++form) {
-    at += 2 * sizeof at;  // Its kind and bits.
-    const std::uint64_t extents = next_number();
-    at += extents * sizeof at;
-  }
-  std::string output(next_number(), '\0');
-  read(image, at, std::as_writable_bytes(std::span(output)));
-  return output;
 }
 
 }  // namespace landfall

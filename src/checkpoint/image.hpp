@@ -6,26 +6,30 @@
 
 #include "base/long_work.hpp"
 #include "bootstrap/launcher_checkpoints.hpp"
-#include "checkpoint/array_forms.hpp"
+#include "checkpoint/parts.hpp"
 
-// A rank's arrays as one run of bytes: their number, their sizes, each in turn, their forms,
-// and what the checkpoint keeps of its output files. Images go to disk as they are, so
+// A rank's parts as one run of bytes: their number, their sizes, each in turn, their forms, what
+// the checkpoint keeps of its output files, and their names. Images go to disk as they are, so
 // docs/checkpoint-format.md fixes this layout. A sealed image ends with its checksum, which so
 // needs no collective of its own.
 
 namespace landfall {
 
-template <class Byte>
-struct ArrayList {
-  std::span<const std::span<Byte>> bytes;
-  std::span<const ArrayForm> forms;  ///< One for each, or none.
+/// What a checkpoint keeps of a rank's output files.
+struct SavedOutput {
+  std::string fields{};     ///< Packed.
+  bool is_portable = true;  ///< It has no file, or is rank 0's, which every job has.
 };
-using ConstArrays = ArrayList<const std::byte>;
-using Arrays = ArrayList<std::byte>;
 
-std::uint64_t sealed_size(ConstArrays arrays, std::string_view output);
-void write_sealed_image(ConstArrays arrays, std::string_view output, std::span<std::byte> image,
-                        const LongWork::Check& check);
+/// All that an image holds but its parts' bytes.
+struct Manifest {
+  std::vector<Part> parts;
+  SavedOutput output;
+};
+
+std::uint64_t sealed_size(const GivenParts& given, const SavedOutput& output);
+void write_sealed_image(const GivenParts& given, const SavedOutput& output,
+                        std::span<std::byte> image, const LongWork::Check& check);
 /// Makes a piece that is a sealed image describe the image and its checksum.
 void take_off_seal(HeldPiece& sealed);
 
@@ -33,10 +37,8 @@ void take_off_seal(HeldPiece& sealed);
 bool is_intact(const HeldPiece& image, const LongWork::Check& check);
 // These are for a piece that is intact.
 void copy_piece(const HeldPiece& image, std::span<std::byte> into, const LongWork::Check& check);
-std::vector<std::size_t> read_sizes(const HeldPiece& image);
-/// How the arrays differ from those in the image, or nothing.
-std::string describe_misfit(const HeldPiece& image, Arrays arrays);
-/// Gives the `output` that it was written with.
-std::string read_image(const HeldPiece& image, Arrays arrays);
+Manifest read_manifest(const HeldPiece& image);
+/// `saved` is as match_parts() gives it, with the boxes of `given`.
+void read_parts(const HeldPiece& image, const std::vector<Part>& saved, const GivenParts& given);
 
 }  // namespace landfall

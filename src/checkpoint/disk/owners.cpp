@@ -90,8 +90,10 @@ std::optional<Identity> find_owner(const Folder& folder, bool vouches) {
   }
   std::optional<Identity> newest;
   for (const auto& [key, record] : records) {
-    const Identity owner = owner_of(key, record, claims);
+    Identity owner = owner_of(key, record, claims);
     if (!newest) newest = owner;
+    // A run may have changed its size.
+    if (lineage.contains({key.claim, key.id})) owner.ranks = newest->ranks;
     // Only their command lines tell apart the runs that earlier releases stored without a name.
     const bool is_alike = describe_difference(owner, *newest).empty() &&
                           (!owner.name.empty() || owner.commands == newest->commands);
@@ -113,8 +115,9 @@ std::optional<Identity> find_owner(const Folder& folder, bool vouches) {
   return newest;
 }
 
-void require_owner(const Folder& folder, const Identity& mine) {
-  const Identity owner = find_owner(folder).value_or(mine);
+void require_owner(const Folder& folder, const Identity& mine, bool allows_other_ranks) {
+  Identity owner = find_owner(folder).value_or(mine);
+  if (allows_other_ranks) owner.ranks = mine.ranks;
   const std::string difference = describe_difference(owner, mine);
   if (difference.empty()) return;
   throw Refusal(fmt::format(

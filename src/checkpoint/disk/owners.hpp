@@ -12,7 +12,7 @@ namespace landfall::disk {
 std::optional<Identity> find_owner(const Folder& folder, bool vouches = false);
 
 /// Throws Refusal if the folder's checkpoints cannot be `mine`.
-void require_owner(const Folder& folder, const Identity& mine);
+void require_owner(const Folder& folder, const Identity& mine, bool allows_other_ranks);
 
 /// `mine` has no checkpoint, and `other` holds a run that it must not pass over.
 [[noreturn]] void refuse_beside(const Folder& other, const Identity& mine);

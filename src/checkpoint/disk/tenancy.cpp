@@ -226,7 +226,10 @@ void Tenancy::check_neighbours() const {
 }
 
 void Tenancy::check_owner(Right right, const Claim& last) const {
-  require_owner(folder_, claim_.owner);
+  // A run's attempts may have different sizes.
+  require_owner(
+      folder_, claim_.owner,
+      allows_other_ranks_ || right == Right::resume || last.run_or_id() == claim_.run_or_id());
   if (right != Right::none || !folder_.has_ended()) return;
   const bool is_finished = folder_.is_finished();
   if (is_finished && has_line(folder_, line_))

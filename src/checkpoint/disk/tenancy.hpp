@@ -64,6 +64,8 @@ class Tenancy {
   void release(bool has_ended) const;
   /// Before take(). As in finished_mark.hpp, or 0 under another launcher.
   void set_line(std::uint64_t line) { line_ = line; }
+  /// Before take(). The job restores only named arrays.
+  void allow_other_ranks() { allows_other_ranks_ = true; }
 
   const Folder& folder() const { return folder_; }
   const Claim& claim() const { return claim_; }
@@ -95,6 +97,7 @@ class Tenancy {
   std::uint64_t number_ = 0;
   std::uint64_t next_ = 1;  ///< The number that the claim is to get.
   bool has_displaced_ = false;
+  bool allows_other_ranks_ = false;
   std::uint64_t line_ = 0;
   std::optional<std::uint64_t> follows_;  ///< The newest claim when the folder was examined.
 };

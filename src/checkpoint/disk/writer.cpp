@@ -219,11 +219,14 @@ class Writer {
     const Key key = key_in(request);
     if (key != read_key_) read_record_ = folder_.record_of(key);
     read_key_ = key;
-    const Piece& piece = read_record_.pieces.at(line.rank);
-    if (kind == kRestored) drain_.retention().note_restored(key, read_record_.step);
+    if (kind == kRestored) {
+      drain_.retention().note_restored(key, read_record_.step);
+      return {};
+    }
+    const Piece& piece = read_record_.pieces.at(number_at(request, 5));
     if (kind == kLoad) {
       folder_.read_piece(key, piece, [&](std::uint64_t at, Bytes slice) {
-        const auto offset = static_cast<off_t>(number_at(request, 5) + at);
+        const auto offset = static_cast<off_t>(number_at(request, 6) + at);
         checked(::pwrite(line.memory->get(), slice.data(), slice.size(), offset),
                 "write to a rank's memory");
       });
@@ -241,6 +244,7 @@ class Writer {
       tenancy_ = Tenancy(folder_, claim, number_at(request, 9));
     }
     tenancy_.set_line(own_line());
+    if (number_at(request, 10) != 0) tenancy_.allow_other_ranks();
     drain_.open(number_at(request, 2) != 0 ? Tenancy::Right::resume : Tenancy::Right::none,
                 {time_to_notice(), settings_.grace});
     return fields_of(tenancy_.is_held(), tenancy_.view());
@@ -281,13 +285,9 @@ class Writer {
           name_job(folder_.job_name()));
     }
     const auto& [key, record] = *newest;
-    if (record.owner.ranks != tenancy_.claim().owner.ranks) {
-      throw Refusal(fmt::format("{} belongs to a job of {} ranks", folder_.path_of(key).string(),
-                                record.owner.ranks));
-    }
     // A job that was paused may have made its first checkpoint while this one claimed the folder.
-    require_owner(folder_, tenancy_.claim().owner);
-    return fields_of(damaged, key.claim, key.sequence, key.id, record.step);
+    require_owner(folder_, tenancy_.claim().owner, true);
+    return fields_of(damaged, key.claim, key.sequence, key.id, record.step, record.owner.ranks);
   }
 
   /// How long a job takes to learn that it has failed.

@@ -66,17 +66,19 @@ inline constexpr const char* kFinished = "finished";
 
 // Questions. A serial number comes before these fields.
 
-/// Whether it resumes, the Claim's ranks, program, commands, command, run and attempt, and an
-/// earlier view. Gives whether the folder is claimed, and the view.
+/// Whether it resumes, the Claim's ranks, program, commands, command, run and attempt, an earlier
+/// view, and whether checkpoints of any number of ranks will do. Gives whether the folder is
+/// claimed, and the view.
 inline constexpr const char* kOpen = "open";
 /// None. Gives whether node 0's claim can be seen, and whether that is known. It fails if this
 /// node may not write there.
 inline constexpr const char* kFind = "find";
-/// A Key. Gives how many damaged ones it passed, and the Key and step of the newest before it.
+/// A Key. Gives how many damaged ones it passed, and the Key, step and ranks of the newest before
+/// it.
 inline constexpr const char* kNewest = "newest";
-/// A Key. Gives the bytes and the checksum of the rank's piece.
+/// A Key, and a rank of its job. Gives the bytes and the checksum of that one's piece.
 inline constexpr const char* kDescribe = "describe";
-/// A Key, and where in the rank's memory file its piece is to go.
+/// The same, and where in the asker's memory file the piece is to go.
 inline constexpr const char* kLoad = "load";
 /// A Key. All ranks have loaded it.
 inline constexpr const char* kRestored = "restored";

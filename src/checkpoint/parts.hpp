@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "checkpoint/array_forms.hpp"
+#include "collective/packing.hpp"
+
+// The arrays that a program gives to a checkpoint or restore, and how they meet the saved ones.
+
+namespace landfall {
+
+/// What one rank saves of one array.
+struct Part {
+  std::uint64_t bytes = 0;
+  SavedForm form{};
+  // The rest is only for an array with a name.
+  std::string name{};
+  std::string tag{};
+  std::uint64_t element_bytes = 0;
+  // Without a shape, the array is the same on all ranks.
+  Indices shape{};
+  std::uint64_t layers = 0;
+  GridBox box{};
+  std::uint64_t layout = 0;  ///< Equal for the arrays of one decomposition.
+  // Known once it is in an image.
+  std::uint64_t offset = 0;
+  std::array<std::uint64_t, 2> checksums{};  ///< The image's, up to the part's start and its end.
+
+  bool has_name() const { return !name.empty(); }
+  bool is_decomposed() const { return !shape.empty(); }
+  /// Of one cell in all layers.
+  std::uint64_t cell_bytes() const { return element_bytes * layers; }
+};
+
+/// A part, and where it lies in the program's memory.
+struct GivenPart {
+  Part part;
+  std::span<std::byte> array;  ///< With its margins. A checkpoint only reads it.
+  SavedForm whole_form{};      ///< Of that.
+  Packing cells{};             ///< Empty if the part is all of `array`.
+  const Decomposition* decomposition = nullptr;
+};
+
+using GivenParts = std::vector<GivenPart>;
+
+/// `forms` and `names` have an entry for each array, or none. Throws
+/// Error(Code::invalid_argument) that begins with `call`.
+GivenParts describe_arrays(std::string_view call, std::span<const std::span<std::byte>> arrays,
+                           std::span<const ArrayForm> forms, std::span<const ArrayName> names,
+                           int ranks);
+
+bool are_all_named(const GivenParts& given);
+/// "array 'u'", or "array 2 of 3"
+std::string label_of(const GivenParts& given, std::size_t index);
+
+/// What all ranks must give alike of a named array.
+struct Signature {
+  std::string_view name;
+  std::uint64_t form = 0;
+  std::uint64_t values = 0;
+};
+/// `with_values` of the arrays that have no decomposition.
+std::vector<Signature> list_signatures(const GivenParts& given, bool with_values);
+
+/// For each given part, the saved one: by its name, or else by its place among those without one.
+/// Throws Error(Code::mismatch) unless all fit, but for their boxes. If nothing was saved with a
+/// name, `given` loses its names, so that a program can go on from the time before it had any.
+std::vector<Part> match_parts(const std::vector<Part>& saved, GivenParts& given);
+
+}  // namespace landfall
