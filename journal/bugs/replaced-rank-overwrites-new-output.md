@@ -7,7 +7,7 @@
 **Cause.** The restart came after about 5 s, but ranks that were cut off had 35 s.
 
 **Fix.** A launcher kills its ranks within a second once their job has halted and those that it does not hear have the votes to replace it (`restart/fence.cpp`).
-Each launcher tells of the oldest attempt whose ranks may still run, and node 0 holds the start until none has an earlier one (`restart/agreement_fence.cpp`).
+Each launcher tells of the oldest attempt whose ranks may still run, and node 0 holds the start until none has an earlier one (`restart/old_ranks.cpp`).
 
 **Tried first.** To hold the plan instead of the start. That added its wait to those for twins and stand-ins, and moved every schedule of the simulator, in which two planted bugs then went uncaught.
 The simulator does not model the held start.

@@ -4,11 +4,11 @@ find_path(ASIO_INCLUDE_DIR asio.hpp REQUIRED)
 # The part that owns no socket, process or clock, which the simulator runs too.
 add_library(landfall_attempts STATIC
   layout.cpp run_id.cpp
-  restart/fallback.cpp restart/ledger.cpp restart/ownership.cpp
-  restart/dead_links.cpp restart/roster.cpp restart/agreement_followers.cpp restart/agreement_leaving.cpp
-  restart/agreement_pace.cpp restart/agreement_fence.cpp restart/agreement_traces.cpp
-  restart/agreement_planning.cpp restart/agreement_running.cpp restart/agreement_runs.cpp
-  restart/attempt_agreement.cpp restart/planner.cpp restart/roll.cpp restart/status.cpp)
+  restart/attempt_agreement.cpp restart/attempt_watch.cpp restart/dead_links.cpp restart/fallback.cpp
+  restart/job_pace.cpp restart/launcher_state.cpp restart/leaving.cpp restart/ledger.cpp
+  restart/link_survey.cpp restart/old_ranks.cpp restart/ownership.cpp restart/planner.cpp
+  restart/planning.cpp restart/restart_budget.cpp restart/roll.cpp restart/roster.cpp
+  restart/run_ties.cpp restart/status.cpp restart/trace_keeper.cpp restart/vote_keeper.cpp)
 target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
                                           PRIVATE nlohmann_json::nlohmann_json)
 

@@ -138,6 +138,13 @@ bool has_dead_cable(const Status& status, const Launchers& idle) {
 
 }  // namespace
 
+std::string name_launchers(const Launchers& statuses) {
+  std::vector<int> launchers(statuses.size());
+  std::ranges::transform(statuses, launchers.begin(), &Status::launcher);
+  std::ranges::sort(launchers);
+  return name_all("launcher", launchers);
+}
+
 void drop_the_unconnected(Launchers& candidates, const Sufficiency& suffices) {
   Selection selection(candidates);
   if (!suffices || !selection.search(suffices))

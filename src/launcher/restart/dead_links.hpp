@@ -12,6 +12,9 @@ namespace landfall {
 
 using Launchers = std::vector<const Status*>;
 
+/// "launchers 2 and 5"
+std::string name_launchers(const Launchers& statuses);
+
 /// Whether `one` should hear `other`, and does not.
 inline bool misses(const Status& one, const Status& other) {
   return (one.role == Role::coordinator || other.role == Role::coordinator) &&

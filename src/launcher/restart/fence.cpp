@@ -19,18 +19,20 @@ constexpr Duration kTimeToDrainFilters = kTimeToFence * 2 / 5;
 void AttemptFence::advance(Time now) {
   const Duration gap = time_since_boot() - advanced_at_;
   advanced_at_ += gap;
-  if (gap >= silence_ && agreement_.may_restart()) woke_at_ = now;
-  if (woke_at_ && (now - *woke_at_ > silence_ + kCallingAgain + kTimeToFence ||
-                   agreement_.has_heard_enough_within(now - *woke_at_ - kTimeForOldNews)))
+  if (gap >= silence_ && agreement_.budget().may_restart()) woke_at_ = now;
+  if (woke_at_ &&
+      (now - *woke_at_ > silence_ + kCallingAgain + kTimeToFence ||
+       agreement_.old_ranks().has_heard_enough_within(now - *woke_at_ - kTimeForOldNews)))
     woke_at_.reset();
   const bool is_in_doubt = woke_at_.has_value();
   // A rank that gets its error exits, which flushes its buffers.
   supervisor_.gather().board().allow_errors(is_in_doubt ? std::nullopt
                                                         : std::optional(advanced_at_ + silence_));
 
-  const bool is_lost = agreement_.is_replaced() ||
+  const bool is_lost = agreement_.old_ranks().is_replaced() ||
                        (!is_closing_ && pause_leavers(gap < silence_ ? gap : Duration()));
-  const bool must_close = is_lost || (agreement_.may_be_replaced() && supervisor_.has_job_failed());
+  const bool must_close =
+      is_lost || (agreement_.old_ranks().may_be_replaced() && supervisor_.has_job_failed());
   if (must_close && !std::exchange(is_closing_, true)) {
     const bool is_late = is_in_doubt || is_lost || paused_for_;
     kills_programs_at_ = is_late ? kNever : now + kTimeToPrintError;
@@ -52,7 +54,7 @@ bool AttemptFence::pause_leavers(Duration passed) {
   const Trouble& trouble = status.outlook.trouble;
   // Members that have succeeded begin no restart. A follower does not hear of them all.
   const bool misses_a_member = !trouble.cause.empty() || status.role != Role::coordinator;
-  const bool is_unsure = woke_at_ || (agreement_.may_be_replaced() && misses_a_member);
+  const bool is_unsure = woke_at_ || (agreement_.old_ranks().may_be_replaced() && misses_a_member);
   if (!paused_for_) {
     if (!is_unsure) resume_all(passed);
     if (!is_unsure || !supervisor_.have_ranks_left() || holds_only_results()) return false;

@@ -141,7 +141,7 @@ void Handover::advance() {
 }
 
 std::optional<Handover::Transfer> Handover::due_departure() const {
-  if (const std::optional<LauncherId> heir = agreement_.heir()) return Transfer{*heir, 0};
+  if (const std::optional<LauncherId> heir = agreement_.leaving().heir()) return Transfer{*heir, 0};
   if (owed_places_.empty() || agreement_.status().phase != LauncherPhase::running)
     return std::nullopt;
   return Transfer{agreement_.plan().members[owed_places_.front()].id(), tag_};
@@ -194,13 +194,13 @@ void Handover::take_answer(Departure& departure, std::uint64_t taken) {
 }
 
 void Handover::note_answer(HeirAnswer answer) {
-  if (agreement_.heir()) return agreement_.note_answer(answer);
+  if (agreement_.leaving().heir()) return agreement_.leaving().note_answer(answer);
   answered_at_ = clock_now();
   if (answer != HeirAnswer::has_more) owed_places_.pop_front();
 }
 
 bool Handover::may_take(const Transfer& transfer) const {
-  if (transfer.second == 0) return agreement_.may_inherit_from(transfer.first);
+  if (transfer.second == 0) return agreement_.leaving().may_inherit_from(transfer.first);
   const Status& status = agreement_.status();
   return status.tag == transfer.second &&
          (status.phase == LauncherPhase::accepted || status.phase == LauncherPhase::running);
@@ -268,7 +268,7 @@ void Handover::take_bytes(const Transfer& transfer, std::uint64_t offset, std::s
       for (const Bequest& each : arrival.of_own.damaged) checkpoints_.note_damaged(each);
       checkpoints_.inherit(arrival.bequests);
       for (const Bequest& each : arrival.of_arrived.damaged) checkpoints_.note_damaged(each);
-      if (tag == 0) agreement_.note_inheritance(sender, checkpoints_.ledger().holdings());
+      if (tag == 0) agreement_.leaving().note_inheritance(sender, checkpoints_.ledger().holdings());
     }
   }
   if (arrival.taken == arrival.total || arrival.taken == kRefused) release(arrival);

@@ -106,11 +106,11 @@ void Legacy::keep(const RunTrace& trace) {
 
 void Legacy::do_without_disk(AttemptAgreement& agreement) {
   const std::uint64_t id = agreement.status().vote.id;
-  if (agreement.do_without_disk()) {
+  if (agreement.votes().do_without_disk()) {
     has_renounced_ |= agreement.status().vote.id != id;
     if (!std::exchange(has_warned_, true))
       log_without_waiting(format_log_line("{}; it goes on without", kCannotWrite));
-  } else if (agreement.has_hung_disk() && !std::exchange(has_given_up_, true)) {
+  } else if (agreement.votes().has_hung_disk() && !std::exchange(has_given_up_, true)) {
     log_without_waiting(format_log_line("{}; it ends as at a shutdown", kCannotWrite));
     ::kill(::getpid(), SIGTERM);
   }
@@ -135,9 +135,9 @@ void Legacy::advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_st
   const bool has_begun =
       have_ranks_started || (status.run != 0 && status.phase == LauncherPhase::idle);
   if (!has_renounced_ && (has_begun || find_recorded().run != 0)) vote_.copy_to_disk();
-  agreement.note_recorded(find_recorded());
-  if (!have_ranks_started && agreement.is_record_awaited() &&
-      (vote_.has_failed() || agreement.has_hung_disk())) {
+  agreement.votes().note_recorded(find_recorded());
+  if (!have_ranks_started && agreement.votes().is_record_awaited() &&
+      (vote_.has_failed() || agreement.votes().has_hung_disk())) {
     do_without_disk(agreement);
     write_vote();
   }
@@ -154,8 +154,8 @@ void Legacy::advance(AttemptAgreement& agreement, Mesh& mesh, bool have_ranks_st
 }
 
 void Legacy::close(const AttemptAgreement& agreement) {
-  if (agreement.status().run != 0 && !agreement.may_have_successor()) vote_.write("");
-  if (!agreement.leaves_trace()) trace_.write("");
+  if (agreement.status().run != 0 && !agreement.leaving().may_have_successor()) vote_.write("");
+  if (!agreement.traces().leaves_trace()) trace_.write("");
 }
 
 }  // namespace landfall

@@ -28,7 +28,7 @@ std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules,
 void tell_of_failure(const AttemptAgreement& agreement, const AttemptRules& rules, int interrupt,
                      const std::string& trouble) {
   const Status& status = agreement.status();
-  if (const Checkpoint& last = agreement.last_checkpoint();
+  if (const Checkpoint& last = agreement.leaving().last_checkpoint();
       last.exists() && !last.has_folder && !rules.has_disk) {
     log_line(
         "this launcher leaves after {}, and hears of none that stays. The checkpoint of step {} "
@@ -42,7 +42,7 @@ void tell_of_failure(const AttemptAgreement& agreement, const AttemptRules& rule
              heir.incarnation == 0 || !status.will.is_settled || status.holdings.empty()
                  ? ""
                  : fmt::format(", and launcher {} has taken over its checkpoint", heir.launcher));
-  } else if (agreement.has_refused_lost_run()) {
+  } else if (agreement.traces().has_refused_lost_run()) {
     log_line(
         "job failed: {}. The next start begins afresh. To keep checkpoints, use --checkpoint-dir",
         status.cause);

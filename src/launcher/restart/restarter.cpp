@@ -86,14 +86,15 @@ class Restarter {
     probe_.emplace(agreement_.status().incarnation, settings, *meeting);
     handover_.emplace(*mesh_, agreement_, checkpoints_, settings.silence + kCallingAgain);
     checkpoints_.ledger().on_store([this](const Checkpoint& stored) {
-      agreement_.note_stored(stored);
+      agreement_.traces().note_stored(stored);
       if (legacy_) legacy_->keep(agreement_.status().trace);
     });
   }
 
   int run() {
     for (advance(clock_now()); !agreement_.is_over(); advance(clock_now())) wait();
-    if (mesh_ && (phase() == LauncherPhase::succeeded || agreement_.has_refused_lost_run()))
+    if (mesh_ &&
+        (phase() == LauncherPhase::succeeded || agreement_.traces().has_refused_lost_run()))
       take_leave();
     if (legacy_) legacy_->close(agreement_);
     legacy_.reset();  // Before the port is free for a successor.
@@ -179,7 +180,7 @@ class Restarter {
     if (agreement_.status().run != 0 && phase() == LauncherPhase::idle && ::getpgrp() != ::getpid())
       ::setpgid(0, 0);
     if (mesh_) mesh_->set_may_be_ending(phase() != LauncherPhase::running);
-    if (mesh_) mesh_->show_stage(agreement_.stage(), agreement_.status().known_run());
+    if (mesh_) mesh_->show_stage(agreement_.runs().stage(), agreement_.status().known_run());
     // Before the ranks start, which takes a while.
     if (const Status* status = agreement_.take_announcement(); status != nullptr && mesh_)
       announce(mesh_->listeners(), std::exchange(announced_roll_, status->roll) != status->roll);
@@ -188,8 +189,8 @@ class Restarter {
     if (!attempt_ && agreement_.status().has_ranks()) begin_attempt(now);
     if (attempt_ && phase() == LauncherPhase::ending) {
       attempt_->supervisor.fail(agreement_.status().cause);
-      if (agreement_.may_restart()) attempt_->supervisor.expect_restart(now);
-      if (agreement_.may_restart()) checkpoints_.expect_restart();
+      if (agreement_.budget().may_restart()) attempt_->supervisor.expect_restart(now);
+      if (agreement_.budget().may_restart()) checkpoints_.expect_restart();
       // Ranks that are stuck get no error, so they would only sit out their grace.
       if (agreement_.status().is_stalled && agreement_.status().cause.ends_with("(--step-timeout)"))
         attempt_->supervisor.kill_ranks(now);
@@ -209,14 +210,14 @@ class Restarter {
   }
 
   void probe_data_network(Time now) {
-    std::vector<ProbeTarget> targets = agreement_.probe_targets();
+    std::vector<ProbeTarget> targets = agreement_.links().probe_targets();
     for (ProbeTarget& each : targets) {
       if (each.addresses.empty()) each.addresses = mesh_->ways_to(each.id);
     }
     std::erase_if(targets, [](const ProbeTarget& each) { return each.addresses.empty(); });
     probe_->advance(targets, phase() == LauncherPhase::idle || phase() == LauncherPhase::ending,
                     now);
-    agreement_.note_data_network(probe_->results());
+    agreement_.links().note_data_network(probe_->results());
   }
 
   /// The next plan must know whether the data network is what has failed.
@@ -230,9 +231,9 @@ class Restarter {
     if (signal.number == SIGCHLD || signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
     interrupt_ = signal.number;
     // Whoever cancels a job with SIGTERM sends it to every launcher.
-    if (signal.number != SIGINT && mesh_ && agreement_.may_run_again()) {
+    if (signal.number != SIGINT && mesh_ && agreement_.budget().may_run_again()) {
       input_.note_shutdown();
-      agreement_.note_shutdown();
+      agreement_.leaving().note_shutdown();
     } else {
       agreement_.note_interrupt("interrupted by " + signal_name(signal.number));
     }
@@ -258,17 +259,17 @@ class Restarter {
     }
     for (const LauncherId& id : news.dead) agreement_.note_dead(id);
     for (const LauncherId& id : news.displaced) agreement_.note_displaced(id);
-    if (agreement_.gives_way()) {
+    if (agreement_.runs().gives_way()) {
       throw Error(Code::startup,
                   fmt::format("job failed: another launcher has already joined with --node-rank {}",
                               agreement_.status().launcher));
     }
-    if (agreement_.lacks_the_disk()) {
+    if (agreement_.runs().lacks_the_disk()) {
       throw Error(Code::startup,
                   "the launchers of this run have --checkpoint-dir, and this one has none. Start "
                   "it again with that option");
     }
-    for (const Badge& outsider : news.outsiders) agreement_.note_outsider(outsider);
+    for (const Badge& outsider : news.outsiders) agreement_.runs().note_outsider(outsider);
     for (const LauncherId& id : news.reached) handover_->repeat_for(id);
     announce(news.reached, true);
     for (const LauncherId& id : news.reached) {
@@ -300,7 +301,7 @@ class Restarter {
     const std::future<void>& line = attempt_->line_is_written;
     if (line.valid() && line.wait_for(0s) != std::future_status::ready) return;
     const StandardInput::State input = input_.state();
-    agreement_.note_repeatable_input(input.is_repeatable);
+    agreement_.pace().note_repeatable_input(input.is_repeatable);
     if (!input.trouble.empty()) {
       attempt_->supervisor.fail(input.trouble);
       if (would_undo_move()) attempt_->supervisor.outcome().blame(0);
@@ -308,7 +309,7 @@ class Restarter {
         agreement_.note_interrupt(input.trouble);
     } else if (input.is_checked) {
       agreement_.note_input(input.digest);
-      if (agreement_.has_settled_votes() && agreement_.are_old_ranks_gone() &&
+      if (agreement_.votes().has_settled_votes() && agreement_.old_ranks().are_old_ranks_gone() &&
           !(handover_ && handover_->holds_start()) && std::exchange(attempt_->holds_start, false))
         attempt_->line.start();
     }
@@ -317,16 +318,18 @@ class Restarter {
   void follow_pace(Time now) {
     Supervisor& supervisor = attempt_->supervisor;
     Bulletins& bulletins = supervisor.gather().bulletins();
-    agreement_.note_pace(bulletins.steps(), bulletins.steps_per_second());
+    agreement_.pace().note_pace(bulletins.steps(), bulletins.steps_per_second());
     if (supervisor.outcome().is_a_rank_leaving() || supervisor.have_ranks_left())
-      agreement_.note_suspension();
+      agreement_.pace().note_suspension();
     if (rules_.step_timeout != 0s && now >= attempt_->next_look) {
       attempt_->next_look = now + rules_.step_timeout / 4;
-      if (supervisor.is_suspended() || supervisor.is_output_held_up()) agreement_.note_suspension();
+      if (supervisor.is_suspended() || supervisor.is_output_held_up())
+        agreement_.pace().note_suspension();
     }
-    checkpoints_.set_wants_to_move(bulletins.is_slow() && agreement_.may_move());
+    checkpoints_.set_wants_to_move(bulletins.is_slow() && agreement_.pace().may_move());
     if (checkpoints_.have_stopped_to_move()) supervisor.fail("the job leaves a slow machine");
-    bulletins.show(agreement_.spares(), agreement_.status().history.restarts, rules_.max_restarts);
+    bulletins.show(agreement_.pace().spares(), agreement_.status().history.restarts,
+                   rules_.max_restarts);
   }
 
   void supervise(Time now) {

@@ -184,6 +184,9 @@ enum class LauncherPhase {
 };
 
 inline bool is_final(LauncherPhase phase) { return phase >= LauncherPhase::succeeded; }
+inline bool has_outcome(LauncherPhase phase) {
+  return phase == LauncherPhase::succeeded || phase == LauncherPhase::failed;
+}
 
 /// How far the ranks on one machine are.
 enum class RankProgress {

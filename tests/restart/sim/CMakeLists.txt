@@ -123,16 +123,16 @@ plant_in_launcher(old_voters_are_dropped_at_once "P8: (two attempts|restored)" r
 plant_in_launcher(heirs_forget_their_attempts "P8: (began|restored)" planner.cpp
                   "heir.vote.started > known_ballot_" "false" --theme twins)
 plant_in_launcher(a_node_that_gives_up_ends_the_run "P8: (began|two attempts)|finished"
-                  agreement_runs.cpp "if (has_outcome(peer.phase)) {"
+                  run_ties.cpp "if (has_outcome(peer.phase)) {"
                   "if (has_outcome(peer.phase) || (peer.has_given_up() && peer.launcher < rules_.places)) {"
                   --theme twins)
 plant_in_launcher(a_spare_that_gives_up_ends_the_run "P8: (began|two attempts)|finished"
-                  agreement_runs.cpp "if (has_outcome(peer.phase)) {"
+                  run_ties.cpp "if (has_outcome(peer.phase)) {"
                   "if (has_outcome(peer.phase) || (peer.has_given_up() && peer.launcher >= rules_.places)) {"
                   --theme twins --seed 75000)
-plant_in_launcher(a_twin_answers_for_a_holder lost agreement_planning.cpp
+plant_in_launcher(a_twin_answers_for_a_holder lost planning.cpp
                   "each.second >= loss.lost->ballot" "false" --theme twins)
-plant_in_launcher(only_one_twin_is_asked lost agreement_planning.cpp "idle.push_back(&status)"
+plant_in_launcher(only_one_twin_is_asked lost planning.cpp "idle.push_back(&status)"
                   "if (&status == &self_ || each == &roster_.best(status.launcher)) idle.push_back(&status)" --theme twins)
 plant_in_launcher(copies_have_no_origin "lost|P8: a job that could" ledger.cpp
                   "checkpoint.origin()" "checkpoint.id")
@@ -140,69 +140,69 @@ plant_in_launcher(votes_never_move "P8: a job that could" roll.cpp
                   "each.standing == Candidacy::Standing::absent && " "")
 plant_in_launcher(data_network_is_ignored data dead_links.cpp
                   "each != status.incarnation" "false" --theme data)
-plant_in_launcher(unformed_attempts_count "P8: a job that could" agreement_running.cpp
+plant_in_launcher(unformed_attempts_count "P8: a job that could" restart_budget.cpp
                   "reaping.have_joined || !reaping.saw_silence" "true" --theme data)
 plant_in_launcher(spares_may_begin "P8: began afresh" planner.cpp
                   "each->launcher >= places" "false")
-plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" agreement_runs.cpp
+plant_in_launcher(a_met_job_is_forgotten "P8: began afresh" run_ties.cpp
                   "self_.heard_of_run = peer.run" "self_.heard_of_run = 0" --seek "P8: began afresh")
 plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
                   "each->stored.id < base.id" "each->stored.id > base.id")
 plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp
                   "if (!base.exists()) return {}" "if (true) return {}")
-plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)|runs" agreement_runs.cpp
+plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)|runs" attempt_agreement.cpp
                   "running < rules_.places" "false")
-plant_in_launcher(stale_plans_are_accepted P8 agreement_planning.cpp
+plant_in_launcher(stale_plans_are_accepted P8 planning.cpp
                   "seen.incarnation != self_.incarnation || seen.ballot != self_.ballot"
                   "plan->tag == self_.tag")
 plant_in_launcher(stored_counts_as_confirmed "P8: a job that could|runs" ledger.cpp
                   "stored_ = checkpoint" "confirm((stored_ = checkpoint).id)")
-plant_in_launcher(one_node_decides_success outcome agreement_running.cpp
+plant_in_launcher(one_node_decides_success outcome attempt_watch.cpp
                   "fate = Fate::succeeded"
                   "for (const auto& each : roster_.all()) roster_.fate_of(each.first) = Fate::succeeded")
-plant_in_launcher(silence_restarts_a_finished_job "finished|runs" agreement_running.cpp
+plant_in_launcher(silence_restarts_a_finished_job "finished|runs" attempt_watch.cpp
                   "emplace(peer.fate, place)"
                   "emplace(peer.is_present || peer.fate != Fate::unknown ? peer.fate : Fate::broken, place)")
-plant_in_launcher(any_failure_is_obeyed runs agreement_runs.cpp
+plant_in_launcher(any_failure_is_obeyed runs run_ties.cpp
                   "if (!is_our_run)" "if (!is_our_run && !(knew_it && peer.phase == LauncherPhase::failed))")
-plant_in_launcher(one_restart_too_many limit agreement_planning.cpp
+plant_in_launcher(one_restart_too_many limit restart_budget.cpp
                   "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")
-plant_in_launcher(reason_is_repeated message agreement_planning.cpp
+plant_in_launcher(reason_is_repeated message restart_budget.cpp
                   "self_.cause.substr(0, self_.cause.find(limit))" "self_.cause")
-plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" agreement_planning.cpp
+plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" planning.cpp
                   "is_first && !unmet_spares().empty()" "false")
 
 # These show only where launchers are told to end.
-plant_in_launcher(pieces_are_not_handed_on "P8: a job that could" agreement_leaving.cpp
+plant_in_launcher(pieces_are_not_handed_on "P8: a job that could" leaving.cpp
                   "is_needless || is_hopeless" "true" --shutdowns)
 plant_in_launcher(heirs_forget_what_was_stored "P8: a job that could" planner.cpp
                   "histories.push_back(&inherited)" "continue" --shutdowns)
 plant_in_launcher(handing_on_is_not_awaited "P8: a job that could" attempt_agreement.cpp
                   "if (news.is_leaving)" "if (false)" --shutdowns)
-plant_in_launcher(successors_are_not_awaited "P8: a job that could" agreement_leaving.cpp
-                  "std::ssize(told) == launchers()" "true" --theme rolling)
+plant_in_launcher(successors_are_not_awaited "P8: a job that could" leaving.cpp
+                  "std::ssize(told) == state_.launchers()" "true" --theme rolling)
 
 # These show only where machines have disks.
-plant_in_launcher(traces_are_ignored "P8: began afresh" agreement_traces.cpp
+plant_in_launcher(traces_are_ignored "P8: began afresh" trace_keeper.cpp
                   "if (names.empty()) return" "if (true) return" --disks)
 plant_in_launcher(any_old_record_is_enough "P8: (two attempts|restored|began afresh after)"
-                  agreement_traces.cpp "has_lost_disk_ && is_old_record_enough()" "has_lost_disk_"
+                  vote_keeper.cpp "has_lost_disk_ && is_old_record_enough()" "has_lost_disk_"
                   --disks --dead-disks --theme twins --seed 1200)
 
 # These show only where machines are slow, or ranks hang.
-plant_in_launcher(useless_moves_are_repeated "move: one that" agreement_pace.cpp
+plant_in_launcher(useless_moves_are_repeated "move: one that" job_pace.cpp
                   "best_pace_ <= kLeastGain * last_move->second" "false" --theme slow)
 plant_in_launcher(slow_machines_are_planned_again move planner.cpp
                   "&& each->history.was_slow" "&& false" --theme slow)
-plant_in_launcher(hangs_go_unnoticed "move: the restarts|progress" agreement_pace.cpp
+plant_in_launcher(hangs_go_unnoticed "move: the restarts|progress" job_pace.cpp
                   "if (!is_stalled ||" "if (true ||" --theme slow)
 
 # These show only where some launchers are followers.
-plant_in_launcher(followers_decide_success outcome agreement_running.cpp
+plant_in_launcher(followers_decide_success outcome attempt_watch.cpp
                   "listed < rules_.places" "false" --followers)
-plant_in_launcher(old_news_introduce_a_newcomer runs agreement_followers.cpp
+plant_in_launcher(old_news_introduce_a_newcomer runs attempt_watch.cpp
                   "peer.status.newcomers == newcomers" "true" --followers)
-plant_in_launcher(followers_are_not_surveyed data agreement_planning.cpp
+plant_in_launcher(followers_are_not_surveyed data planning.cpp
                   "(is_surveyed && " "(" --followers --theme data)
 plant_in_launcher(only_new_members_are_surveyed data dead_links.cpp
                   "!saw_silence" "true" --followers --theme data)

@@ -23,7 +23,7 @@ TEST(LastRestart, IsNotUsedByAPlanWhoseNode0IsUnheard) {
   ASSERT_EQ(job.phase(0), LauncherPhase::accepted);
   job.fail(1, {.stored = {}, .holdings = {}, .have_started = false});
   job.run_for(20s);
-  EXPECT_TRUE(job.launchers[1].has_settled_votes()) << job.launchers[1].status().cause;
+  EXPECT_TRUE(job.launchers[1].votes().has_settled_votes()) << job.launchers[1].status().cause;
   EXPECT_EQ(job.launchers[1].plan().restarts, 1);
 }
 
@@ -38,13 +38,13 @@ TEST(LastRestart, WaitsForAMemberThatOnlyOthersHear) {
   job.run_for(2s);
   job.fail(0, {.stored = {}, .holdings = {}, .have_joined = false, .saw_silence = true});
   job.run_for(20s);
-  EXPECT_TRUE(job.launchers[1].has_settled_votes()) << job.launchers[1].status().cause;
+  EXPECT_TRUE(job.launchers[1].votes().has_settled_votes()) << job.launchers[1].status().cause;
 }
 
 /// Launcher 1 of two has the only vote and a dead data cable, so its twin on machine 2 must run.
 Job job_that_needs_a_loan() {
   Job job(5, false, 2, 0);
-  job.launchers[1].note_data_network({.unreachable = {1}});
+  job.launchers[1].links().note_data_network({.unreachable = {1}});
   job.fail(0);
   job.fail(1);
   job.boot(1);
@@ -57,7 +57,7 @@ TEST(LentVotes, LetNoSecondAttemptRun) {
     return news.history.ballot > 1 && to % 2 == 1 && news.incarnation % 2 == 1;
   };
   job.run_for(10s);
-  ASSERT_TRUE(job.launchers[2].has_settled_votes());
+  ASSERT_TRUE(job.launchers[2].votes().has_settled_votes());
   job.boot(0);
   job.run_for(20s);
   EXPECT_EQ(job.phase(1), LauncherPhase::idle);
@@ -72,7 +72,7 @@ TEST(LentVotes, ReturnFromAPlanThatNeverBegan) {
   ASSERT_EQ(job.phase(0), LauncherPhase::idle);
   job.is_lost = [](const Status&, int) { return false; };
   job.run_for(10s);
-  EXPECT_TRUE(job.launchers[2].has_settled_votes());
+  EXPECT_TRUE(job.launchers[2].votes().has_settled_votes());
 }
 
 /// After a cut, calls get through one by one. Each that was unanswered is made afresh within 3 s.
@@ -86,7 +86,7 @@ TEST(Twins, LeaveItsPlaceToALauncherThatIsHeardWithinOneCall) {
   job.run_for(2900ms);
   job.paused = -1;
   job.run_for(5s);
-  EXPECT_TRUE(job.launchers[1].has_settled_votes());
+  EXPECT_TRUE(job.launchers[1].votes().has_settled_votes());
   EXPECT_EQ(job.phase(3), LauncherPhase::idle);
 }
 
@@ -100,8 +100,8 @@ TEST(OperatorsWord, IsNotBackedByALauncherThatOnlyWatchedItsTwinRun) {
 
 /// Three nodes and a spare have three votes. A word that stayed would later cast a twin's vote.
 TEST(OperatorsWord, EndsOnceTheJobRunsEvenWithoutAVote) {
-  const std::vector<AttemptAgreement> launchers = Job(5, true).launchers;
-  ASSERT_TRUE(launchers[0].has_settled_votes());
+  const std::deque<AttemptAgreement> launchers = Job(5, true).launchers;
+  ASSERT_TRUE(launchers[0].votes().has_settled_votes());
   ASSERT_FALSE(is_on(*launchers[0].status().roll, 3, launchers[3].status().vote.id));
   for (const AttemptAgreement& each : launchers) EXPECT_FALSE(each.status().vouches);
 }
@@ -109,7 +109,7 @@ TEST(OperatorsWord, EndsOnceTheJobRunsEvenWithoutAVote) {
 /// Such a job is never restarted, so the spare has nothing to wait for.
 TEST(Shutdowns, EndTheSpareTooIfAllRanksLeaveInGoodOrder) {
   Job job(5);
-  for (int member = 0; member < 3; ++member) job.launchers[member].note_shutdown();
+  for (int member = 0; member < 3; ++member) job.launchers[member].leaving().note_shutdown();
   for (int member = 0; member < 3; ++member) {
     job.fail(member, {.stored = {}, .holdings = {}, .ranks_have_left = true});
     job.run_for(100ms);
@@ -122,17 +122,17 @@ TEST(Shutdowns, EndTheSpareTooIfAllRanksLeaveInGoodOrder) {
 /// Tells a launcher to end, and passes its holdings to the heir that it finds.
 void shut_down(Job& job, int index) {
   AttemptAgreement& leaver = job.launchers[index];
-  leaver.note_shutdown();
+  leaver.leaving().note_shutdown();
   job.run_for(500ms);
-  const std::optional<LauncherId> id = leaver.heir();
+  const std::optional<LauncherId> id = leaver.leaving().heir();
   ASSERT_TRUE(id) << index;
   AttemptAgreement& heir = job.launchers[id->incarnation - 1];
-  ASSERT_TRUE(heir.may_inherit_from(leaver.status().id()));
+  ASSERT_TRUE(heir.leaving().may_inherit_from(leaver.status().id()));
   std::vector<Holding> holdings = leaver.status().holdings;
   for (const Holding& own : heir.status().holdings)
     std::ranges::copy(own.places, std::back_inserter(holdings.at(0).places));
-  heir.note_inheritance(leaver.status().id(), holdings);
-  leaver.note_answer(HeirAnswer::has_all);
+  heir.leaving().note_inheritance(leaver.status().id(), holdings);
+  leaver.leaving().note_answer(HeirAnswer::has_all);
   job.run_for(2s);
 }
 
@@ -166,10 +166,10 @@ TEST(Shutdowns, OfAllAtOnceLetThemExitTogetherAndWithoutDelay) {
     const auto reap = [&](int rank) {
       job.fail(rank, {.stored = saved, .holdings = {{saved.id, rank, {rank}}}});
     };
-    job.launchers[places].note_shutdown();
+    job.launchers[places].leaving().note_shutdown();
     job.run_for(500ms);
     for (int rank = 0; rank < places; ++rank) {
-      job.launchers[rank].note_shutdown();
+      job.launchers[rank].leaving().note_shutdown();
       if (rank != 1) reap(rank);
     }
     job.run_for(1s);
@@ -179,14 +179,14 @@ TEST(Shutdowns, OfAllAtOnceLetThemExitTogetherAndWithoutDelay) {
     reap(1);
     job.run_for(100ms);
     EXPECT_TRUE(std::ranges::all_of(job.launchers, &AttemptAgreement::is_over)) << places;
-    EXPECT_EQ(job.launchers[0].last_checkpoint().step, 40) << places;
+    EXPECT_EQ(job.launchers[0].leaving().last_checkpoint().step, 40) << places;
   }
 }
 
 TEST(Shutdowns, LetNoLauncherThatMeetsOnlyLeaversBeginAfresh) {
   Job job(5, false, 3, 0);
   for (int rank = 0; rank < 3; ++rank) {
-    job.launchers[rank].note_shutdown();
+    job.launchers[rank].leaving().note_shutdown();
     job.fail(rank);
     job.boot(rank);
   }
@@ -198,7 +198,7 @@ TEST(Shutdowns, LetNoMemberBeginAfreshOnceASpareThatMetALeaverHasGivenUp) {
   Job job(5);
   job.boot(3, true);
   for (int rank = 0; rank < 4; ++rank) {
-    job.launchers[rank].note_shutdown();
+    job.launchers[rank].leaving().note_shutdown();
     if (rank < 3) job.fail(rank);
   }
   job.is_lost = [](const Status& news, int to) { return news.incarnation == 5 && to < 4; };
@@ -219,7 +219,7 @@ TEST(Loops, ThatCatchUpAreAwaitedBeyondTheTimeout) {
   }
   for (int count = 1; count < 40; ++count) {
     for (const int rank : {0, 2})
-      job.launchers[rank].note_outsider({RunId{"run." + std::to_string(count)}, 1});
+      job.launchers[rank].runs().note_outsider({RunId{"run." + std::to_string(count)}, 1});
     job.run_for(3s);
   }
   EXPECT_EQ(job.phase(0), LauncherPhase::idle);
@@ -256,7 +256,7 @@ TEST(Interrupts, OfAReturnedFollowerEndNoOther) {
 TEST(Shutdowns, AfterTheRanksHaveLeftKeepTheCheckpointForARestart) {
   Job job(5, false, 3, 2);
   for (const int rank : {1, 2}) {
-    job.launchers[rank].note_shutdown();
+    job.launchers[rank].leaving().note_shutdown();
     job.fail(rank, {.stored = kSaved,
                     .holdings = {{kSaved.id, rank, {rank, rank - 1}}},
                     .ranks_have_left = true});
@@ -269,14 +269,14 @@ TEST(Shutdowns, AfterTheRanksHaveLeftKeepTheCheckpointForARestart) {
 
 TEST(Interrupts, OfAnHeirLetItHandOnItsPieces) {
   Job job(5);
-  job.launchers[1].note_shutdown();
+  job.launchers[1].leaving().note_shutdown();
   job.kill(2);
   for (const int rank : {0, 1}) fail_with_checkpoint(job, rank);
   shut_down(job, 1);
   ASSERT_FALSE(job.launchers[3].status().holdings.empty());
   job.launchers[3].note_interrupt("interrupted by SIGINT");
   job.run_for(500ms);
-  EXPECT_EQ(job.launchers[3].heir(), job.launchers[0].status().id());
+  EXPECT_EQ(job.launchers[3].leaving().heir(), job.launchers[0].status().id());
 }
 
 TEST(FinishedJobs, HaveTheirPiecesAwaitedButNotForEver) {
@@ -287,10 +287,11 @@ TEST(FinishedJobs, HaveTheirPiecesAwaitedButNotForEver) {
   job.run_for(job.rules.patience - 1s);
   EXPECT_EQ(job.phase(0), LauncherPhase::idle);
   for (int second = 0; second < 15; ++second) {
-    for (AttemptAgreement& each : job.launchers) each.note_data_network({.is_conclusive = true});
+    for (AttemptAgreement& each : job.launchers)
+      each.links().note_data_network({.is_conclusive = true});
     job.run_for(1s);
   }
-  EXPECT_TRUE(job.launchers[0].has_settled_votes()) << job.launchers[0].status().cause;
+  EXPECT_TRUE(job.launchers[0].votes().has_settled_votes()) << job.launchers[0].status().cause;
   EXPECT_EQ(job.launchers[0].plan().base.names, passed.names);
 }
 
@@ -337,7 +338,7 @@ TEST(LoneSpares, StandInForAMemberThatHasNoSuccessor) {
 TEST(LoneSpares, LetNoJobBeginAfreshThatHasHadACheckpoint) {
   Job job(5);
   const Checkpoint saved{.id = {1, 1}, .names = {0, 7}};
-  job.launchers[1].note_stored(saved);
+  job.launchers[1].traces().note_stored(saved);
   replace_members(job);
   EXPECT_EQ(job.launchers[4].plan().base.names, saved.names);
 }
@@ -362,7 +363,7 @@ TEST(LoneSpares, LetNoJobRunAgainWhoseRanksHadLeft) {
 Job pair_after_a_shutdown(int spares) {
   Job job(5, false, 2, spares);
   if (spares > 0) job.kill(2);
-  job.launchers[1].note_shutdown();
+  job.launchers[1].leaving().note_shutdown();
   for (const int rank : {0, 1}) fail_with_checkpoint(job, rank);
   shut_down(job, 1);
   return job;
@@ -373,7 +374,7 @@ TEST(Pairs, OutliveARebootInGoodOrder) {
     Job job = pair_after_a_shutdown(spares);
     job.boot(1);
     job.run_for(10s);
-    EXPECT_TRUE(job.launchers[0].has_settled_votes()) << spares;
+    EXPECT_TRUE(job.launchers[0].votes().has_settled_votes()) << spares;
     EXPECT_EQ(job.launchers[0].plan().base.step, kSaved.step) << spares;
   }
 }
@@ -381,12 +382,12 @@ TEST(Pairs, OutliveARebootInGoodOrder) {
 /// Launcher 0 is heard by a twin and by the heir of the vote, but hears only a third newcomer.
 TEST(Pairs, CastALeaversVoteOnlyOnce) {
   Job job(5, false, 2, 0);
-  job.launchers[1].note_shutdown();
+  job.launchers[1].leaving().note_shutdown();
   for (const int rank : {0, 1}) job.fail(rank);
   job.run_for(500ms);
-  job.launchers[1].note_answer(HeirAnswer::has_all);
+  job.launchers[1].leaving().note_answer(HeirAnswer::has_all);
   job.run_for(2s);
-  job.launchers[0].note_data_network({.unreachable = {3, 4}});
+  job.launchers[0].links().note_data_network({.unreachable = {3, 4}});
   job.is_lost = [](const Status& news, int to) {
     return (news.incarnation == 3 || news.incarnation == 4) && news.ballot > 0 && to % 4 == 0;
   };
@@ -395,7 +396,10 @@ TEST(Pairs, CastALeaversVoteOnlyOnce) {
   job.run_for(15s);
   job.boot(1);
   job.run_for(15s);
-  EXPECT_EQ(std::ranges::count_if(job.launchers, &AttemptAgreement::has_settled_votes), 2);
+  EXPECT_EQ(std::ranges::count_if(
+                job.launchers,
+                [](const AttemptAgreement& each) { return each.votes().has_settled_votes(); }),
+            2);
 }
 
 /// Launcher 0 sees the same if launcher 1 is cut off, and runs with a twin.
@@ -436,7 +440,7 @@ TEST(KnownIssues, ADeadPairThatNoProbeShowsUsesUpRestarts) {
   Job job(1);
   for (int attempt = 0; attempt < 2; ++attempt) {
     for (int rank = 0; rank < 3; ++rank) {
-      job.launchers[rank].note_data_network({.doubtful = {1, 2, 3, 4}});
+      job.launchers[rank].links().note_data_network({.doubtful = {1, 2, 3, 4}});
       job.fail(rank, {.stored = kSaved,
                       .holdings = {{kSaved.id, rank, {rank, (rank + 2) % 3}}},
                       .blamed_place = rank == 1 ? 0 : 1,
@@ -452,7 +456,7 @@ TEST(KnownIssues, ADeadPairThatNoProbeShowsUsesUpRestarts) {
 TEST(KnownIssues, LaunchersThatAllLackATraceBeginAfresh) {
   Job job(5, false, 2, 0);
   for (const int rank : {0, 1}) {
-    job.launchers[rank].note_stored({.id = {1, 1}, .names = {7}});
+    job.launchers[rank].traces().note_stored({.id = {1, 1}, .names = {7}});
     job.kill(rank);
     job.boot(rank);
   }

@@ -27,12 +27,13 @@ void World::fail_to_write(Machine& machine) {
   landfall::AttemptAgreement& agreement = machine.launcher->agreement;
   const Status& status = agreement.status();
   const bool is_its_own = machine.vote_on_disk.id == status.vote.id;
-  agreement.note_recorded(is_its_own ? machine.vote_on_disk : landfall::Vote{});
+  agreement.votes().note_recorded(is_its_own ? machine.vote_on_disk : landfall::Vote{});
   machine.has_input = true;
   const Program* program = machine.launcher->program;
-  if (!agreement.is_record_awaited() || (program != nullptr && program->has_joined())) return;
-  if (!agreement.do_without_disk() && agreement.has_hung_disk()) {
-    agreement.note_shutdown();
+  if (!agreement.votes().is_record_awaited() || (program != nullptr && program->has_joined()))
+    return;
+  if (!agreement.votes().do_without_disk() && agreement.votes().has_hung_disk()) {
+    agreement.leaving().note_shutdown();
     if (program != nullptr) fail_ranks(machine, "its disk has failed");
   }
   if (is_its_own && machine.vote_on_disk.id != status.vote.id)
@@ -49,7 +50,7 @@ void World::write_to_disk(Machine& machine) {
   const bool is_renounced = disks_fail_ && machine.vote_on_disk.id != machine.record.id;
   if (is_renounced) machine.vote_on_disk = machine.record;
   machine.has_input |= launcher.agreement.status().recorded != machine.vote_on_disk;
-  launcher.agreement.note_recorded(machine.vote_on_disk);
+  launcher.agreement.votes().note_recorded(machine.vote_on_disk);
 }
 
 void World::reboot(Machine& machine) {

@@ -168,7 +168,7 @@ void World::strike() {
 void World::announce_shutdown(int index) {
   Launcher& launcher = *machines_[index].launcher;
   landfall::AttemptAgreement& agreement = launcher.agreement;
-  agreement.note_shutdown();
+  agreement.leaving().note_shutdown();
   if (launcher.program != nullptr) {
     agreement.note_failure("interrupted");
     launcher.ledger.end_attempt();

@@ -47,25 +47,26 @@ struct PacedJob : scripted::Job {
   }
 
   void step_only_on(int launcher) {
-    for (int step = 1; step < 30; ++step, run_for(1s)) launchers[launcher].note_pace(step, 1);
+    for (int step = 1; step < 30; ++step, run_for(1s))
+      launchers[launcher].pace().note_pace(step, 1);
   }
 };
 
 TEST(SlowMachines, AreKeptIfTheInputCannotBeRepeated) {
   PacedJob job;
-  ASSERT_TRUE(job.launchers[1].may_move());
-  job.launchers[0].note_repeatable_input(false);
+  ASSERT_TRUE(job.launchers[1].pace().may_move());
+  job.launchers[0].pace().note_repeatable_input(false);
   job.run_for(1s);
-  EXPECT_FALSE(job.launchers[1].may_move());
+  EXPECT_FALSE(job.launchers[1].pace().may_move());
 }
 
 TEST(SlowMachines, KeepNode0UnlessItsInputIsEmptyForGood) {
   PacedJob job;
-  EXPECT_FALSE(job.launchers[0].may_move());
+  EXPECT_FALSE(job.launchers[0].pace().may_move());
   job.launchers[0].note_input({.has_ended = true});
-  EXPECT_TRUE(job.launchers[0].may_move());
+  EXPECT_TRUE(job.launchers[0].pace().may_move());
   job.launchers[0].note_input({.bytes = 1, .has_ended = true});
-  EXPECT_FALSE(job.launchers[0].may_move());
+  EXPECT_FALSE(job.launchers[0].pace().may_move());
 }
 
 TEST(SlowMachines, AreKeptWhileAMemberIsUnheard) {
@@ -74,24 +75,25 @@ TEST(SlowMachines, AreKeptWhileAMemberIsUnheard) {
     job.join();
     job.cut_off(unheard);
     job.run_for(4s);
-    EXPECT_FALSE(job.launchers[1].may_move()) << unheard;
+    EXPECT_FALSE(job.launchers[1].pace().may_move()) << unheard;
     job.cut_off(-1);
     job.parted = {unheard, (unheard + 1) % 3};
     job.run_for(4s);
-    EXPECT_FALSE(job.launchers[1].may_move()) << unheard;
+    EXPECT_FALSE(job.launchers[1].pace().may_move()) << unheard;
     job.parted = {};
     job.run_for(1s);
-    EXPECT_TRUE(job.launchers[1].may_move()) << unheard;
+    EXPECT_TRUE(job.launchers[1].pace().may_move()) << unheard;
   }
 }
 
 TEST(SlowMachines, AreKeptWhileNode0DoesNotReachTheSpare) {
   PacedJob job;
-  for (const ProbeTarget& each : job.launchers[0].probe_targets())
+  for (const ProbeTarget& each : job.launchers[0].links().probe_targets())
     EXPECT_EQ(each.is_watched, each.id.launcher == 3);
-  job.launchers[0].note_data_network({.unreachable = {job.launchers[3].status().incarnation}});
+  job.launchers[0].links().note_data_network(
+      {.unreachable = {job.launchers[3].status().incarnation}});
   job.run_for(1s);
-  EXPECT_FALSE(job.launchers[1].may_move());
+  EXPECT_FALSE(job.launchers[1].pace().may_move());
 }
 
 TEST(SlowMachines, ComeBackWithoutARestartIfTheSpareFails) {
@@ -103,7 +105,7 @@ TEST(SlowMachines, ComeBackWithoutARestartIfTheSpareFails) {
       job.end_attempt(has_restored ? job.restored_checkpoint() : job.plan().base);
       EXPECT_EQ(job.members(), (std::vector{0, 1, 2}));
       EXPECT_EQ(job.plan().restarts, 0);
-      EXPECT_FALSE(job.launchers[1].may_move());
+      EXPECT_FALSE(job.launchers[1].pace().may_move());
       job.end_attempt(job.restored_checkpoint());
       EXPECT_EQ(job.plan().restarts, 1);
     }
@@ -135,26 +137,26 @@ TEST(SlowMachines, StayOutOnceTheSpareHasMadeACheckpoint) {
 
 TEST(SlowMachines, DoNotAskAgainAfterAMoveThatKeptThem) {
   PacedJob job;
-  job.launchers[3].note_data_network({.unreachable = {1, 2, 3}});
+  job.launchers[3].links().note_data_network({.unreachable = {1, 2, 3}});
   job.run_for(1s);
-  job.launchers[1].note_pace(1, 10);
+  job.launchers[1].pace().note_pace(1, 10);
   job.end_attempt(job.new_checkpoint(), 1);
   ASSERT_EQ(job.members(), (std::vector{0, 1, 2}));
   ASSERT_EQ(job.phase(1), LauncherPhase::running);
-  job.launchers[1].note_pace(2, 20);
-  EXPECT_FALSE(job.launchers[1].may_move());
+  job.launchers[1].pace().note_pace(2, 20);
+  EXPECT_FALSE(job.launchers[1].pace().may_move());
 }
 
 TEST(SlowMachines, AreLeftAgainOnlyIfTheLastMoveHelpedBeyondTheStart) {
   PacedJob job(2);
-  job.launchers[1].note_pace(1, 10);
+  job.launchers[1].pace().note_pace(1, 10);
   job.end_attempt(job.new_checkpoint(), 1);
-  job.launchers[3].note_pace(1, 30);
+  job.launchers[3].pace().note_pace(1, 30);
   job.run_for(20s);
-  job.launchers[3].note_pace(2, 10);
-  EXPECT_FALSE(job.launchers[3].may_move());
-  job.launchers[3].note_pace(3, 30);
-  EXPECT_TRUE(job.launchers[3].may_move());
+  job.launchers[3].pace().note_pace(2, 10);
+  EXPECT_FALSE(job.launchers[3].pace().may_move());
+  job.launchers[3].pace().note_pace(3, 30);
+  EXPECT_TRUE(job.launchers[3].pace().may_move());
 }
 
 /// Another launcher makes the plan, which records the pace that the move has to beat.
@@ -188,12 +190,13 @@ TEST(SlowMachines, EndNoJobWhoseLaunchersArePartedAtTheMove) {
   PacedJob job;
   job.join();
   job.is_lost = [](const Status&, int) { return true; };
-  for (AttemptAgreement& each : job.launchers) each.note_data_network({.answering = {1, 2, 3}});
+  for (AttemptAgreement& each : job.launchers)
+    each.links().note_data_network({.answering = {1, 2, 3}});
   job.end_attempt(job.new_checkpoint(), 1);
   job.run_for(2 * job.rules.patience);
   job.cut_off(-1);
   job.run_for(10s);
-  EXPECT_TRUE(job.launchers[0].has_settled_votes()) << job.launchers[0].status().cause;
+  EXPECT_TRUE(job.launchers[0].votes().has_settled_votes()) << job.launchers[0].status().cause;
 }
 
 // These show bugs of docs/known-issues.md.
@@ -219,7 +222,7 @@ TEST(KnownIssues, LaunchersThatArePartedAtAMoveGiveUpIfNoEchoPasses) {
   job.join();
   job.is_lost = [](const Status&, int) { return true; };
   job.run_for(2s);
-  ASSERT_TRUE(job.launchers[1].may_move());
+  ASSERT_TRUE(job.launchers[1].pace().may_move());
   job.end_attempt(job.new_checkpoint(), 1);
   job.run_for(job.rules.patience);
   EXPECT_EQ(job.phase(0), LauncherPhase::left);

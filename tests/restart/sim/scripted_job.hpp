@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "launcher/restart/attempt_agreement.hpp"
@@ -26,7 +27,7 @@ struct Job {
   /// On the machine of that one, whose vote it inherits.
   void boot_successor(int index) {
     const Status& old = launchers[index].status();
-    const RunTrace trace = launchers[index].leaves_trace() ? old.trace : RunTrace{};
+    const RunTrace trace = launchers[index].traces().leaves_trace() ? old.trace : RunTrace{};
     launchers.emplace_back(rules,
                            Credentials{old.launcher, launchers.size() + 1, old.vote, false, trace},
                            run_id, now);
@@ -65,7 +66,7 @@ struct Job {
 
   AttemptRules rules;
   RunId run_id;
-  std::vector<AttemptAgreement> launchers;
+  std::deque<AttemptAgreement> launchers;
   std::function<bool(const Status&, int)> is_lost = [](const Status&, int) { return false; };
   Time now;
   std::set<int> parted;

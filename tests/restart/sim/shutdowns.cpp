@@ -17,7 +17,7 @@ bool World::has_leavers() const {
 void World::tell_to_end(int index) {
   Machine& machine = machines_[index];
   trace("{} is told to end", index);
-  machine.launcher->agreement.note_shutdown();
+  machine.launcher->agreement.leaving().note_shutdown();
   // That cancels the run.
   was_user_told_ |= std::ranges::all_of(machines_, [](const Machine& each) {
     return !each.launcher || each.launcher->agreement.status().is_leaving;
@@ -70,7 +70,7 @@ void World::strike_in_turn() {
 /// Takes some milliseconds or several seconds, by the launcher.
 void World::hand_on(int index) {
   Launcher& leaver = *machines_[index].launcher;
-  const std::optional<landfall::LauncherId> id = leaver.agreement.heir();
+  const std::optional<landfall::LauncherId> id = leaver.agreement.leaving().heir();
   if (!id) return;
   const auto machine = std::ranges::find_if(machines_, [&](const Machine& each) {
     return each.launcher && each.launcher->agreement.status().id() == id;
@@ -79,18 +79,19 @@ void World::hand_on(int index) {
   const auto other = static_cast<int>(machine - machines_.begin());
   Launcher& heir = *machine->launcher;
   const landfall::LauncherId from = leaver.agreement.status().id();
-  if (now_ < link(index, other).cut_until || !heir.agreement.may_inherit_from(from)) return;
+  if (now_ < link(index, other).cut_until || !heir.agreement.leaving().may_inherit_from(from))
+    return;
   const bool had_all = leaver.heir == id;
   if (!had_all && dice_.chance(from.incarnation % 4 == 0 ? 0.005 : 0.5)) {
     heir.ledger.inherit(leaver.ledger.bequeath());
-    heir.agreement.note_inheritance(from, heir.ledger.holdings());
+    heir.agreement.leaving().note_inheritance(from, heir.ledger.holdings());
     machine->has_input = true;
     leaver.heir = *id;
     trace("{} has the pieces of {}", other, index);
   }
   if (now_ < link(other, index).cut_until) return;
   using enum landfall::HeirAnswer;
-  leaver.agreement.note_answer(had_all ? has_all : has_more);
+  leaver.agreement.leaving().note_answer(had_all ? has_all : has_more);
   machines_[index].has_input |= had_all;
 }
 

@@ -62,9 +62,10 @@ void World::follow_pace(Machine& machine) {
       slow_places_.empty() &&
       std::ranges::none_of(program.machines(), [&](int each) { return machines_[each].is_slow; });
   if (runs && is_fast) unhelped_places_.clear();
-  agreement.note_pace(program.commits(), !runs ? 0 : (is_fast ? 90 : 30) + 3 * dice_.fraction());
+  agreement.pace().note_pace(program.commits(),
+                             !runs ? 0 : (is_fast ? 90 : 30) + 3 * dice_.fraction());
   const bool is_slow = runs && (machine.is_slow || slow_places_.contains(place));
-  program.wish_to_move(place, is_slow && agreement.may_move());
+  program.wish_to_move(place, is_slow && agreement.pace().may_move());
   if (program.has_stopped_to_move()) agreement.note_failure("the job leaves a slow machine");
 }
 

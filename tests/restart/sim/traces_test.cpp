@@ -12,7 +12,7 @@ const Checkpoint kSaved{.id = {1, 1}, .step = 40, .names = {7}};
 
 Job job_with_a_checkpoint(int places, int spares) {
   Job job(5, false, places, spares);
-  for (int rank = 0; rank < places; ++rank) job.launchers[rank].note_stored(kSaved);
+  for (int rank = 0; rank < places; ++rank) job.launchers[rank].traces().note_stored(kSaved);
   job.run_for(1s);
   return job;
 }
@@ -90,7 +90,8 @@ TEST(Traces, EndOnASpareThatHearsOnlyTheLastWords) {
   for (const int rank : {0, 1, 2}) job.boot_successor(rank);
   job.is_lost = [](const Status& news, int to) { return to == 5 && !is_final(news.phase); };
   job.run_for(1s);
-  for (const int index : {3, 4, 5}) EXPECT_FALSE(job.launchers[index].leaves_trace()) << index;
+  for (const int index : {3, 4, 5})
+    EXPECT_FALSE(job.launchers[index].traces().leaves_trace()) << index;
 }
 
 TEST(Traces, GoAfterARestartThatLostNoLauncher) {
@@ -100,26 +101,27 @@ TEST(Traces, GoAfterARestartThatLostNoLauncher) {
   for (const int rank : {0, 1}) job.launchers[rank].note_reaped({});
   job.run_for(1s);
   ASSERT_EQ(job.phase(2), LauncherPhase::succeeded);
-  EXPECT_TRUE(std::ranges::none_of(job.launchers, &AttemptAgreement::leaves_trace));
+  EXPECT_TRUE(std::ranges::none_of(
+      job.launchers, [](const AttemptAgreement& each) { return each.traces().leaves_trace(); }));
 }
 
 TEST(Records, GoOnlyIfAllLaunchersAreCancelled) {
   for (const auto& [cancelled, is_slow] : {std::pair(2, false), {2, true}, {3, false}, {3, true}}) {
     Job job = job_with_a_checkpoint(2, 1);
     job.paused = cancelled;
-    for (int rank = 0; rank < cancelled; ++rank) job.launchers[rank].note_shutdown();
+    for (int rank = 0; rank < cancelled; ++rank) job.launchers[rank].leaving().note_shutdown();
     if (is_slow) job.run_for(1s);  // The spare has no ranks to wait for.
     for (const int rank : {0, 1}) fail_pair(job, rank);
     job.run_for(30s);
     ASSERT_TRUE(job.launchers[0].is_over());
-    EXPECT_EQ(job.launchers[0].may_have_successor(), cancelled == 2);
-    EXPECT_EQ(job.launchers[0].leaves_trace(), cancelled == 2);
+    EXPECT_EQ(job.launchers[0].leaving().may_have_successor(), cancelled == 2);
+    EXPECT_EQ(job.launchers[0].traces().leaves_trace(), cancelled == 2);
   }
 }
 
 Job job_with_a_successor_and_a_paused_holder() {
   Job job = job_with_a_checkpoint(2, 1);
-  job.launchers[0].note_stored({.id = {1, 1}, .has_folder = true});
+  job.launchers[0].traces().note_stored({.id = {1, 1}, .has_folder = true});
   job.run_for(1s);
   job.paused = 1;
   job.kill(0);
@@ -147,35 +149,35 @@ TEST(Successors, GoBackToTheDiskIfTheHolderStaysAway) {
 TEST(Records, OfEachVoteAreAwaitedByThePlanAndByItsRanks) {
   Job job(5, false, 2, 0);
   AttemptAgreement& slow = job.launchers[1];
-  slow.note_recorded(slow.status().vote);
+  slow.votes().note_recorded(slow.status().vote);
   for (const int rank : {0, 1}) job.fail(rank);
   job.run_for(2s);
   const Vote being_written = slow.status().vote;
   job.run_for(20s);
   ASSERT_EQ(job.phase(0), LauncherPhase::accepted);
-  slow.note_recorded(being_written);
+  slow.votes().note_recorded(being_written);
   job.run_for(20s);
   ASSERT_EQ(job.phase(0), LauncherPhase::running);
-  EXPECT_FALSE(job.launchers[0].has_settled_votes());
-  EXPECT_FALSE(slow.has_hung_disk());
+  EXPECT_FALSE(job.launchers[0].votes().has_settled_votes());
+  EXPECT_FALSE(slow.votes().has_hung_disk());
   job.run_for(20s);
-  EXPECT_TRUE(slow.has_hung_disk());
-  slow.note_recorded(slow.status().vote);
+  EXPECT_TRUE(slow.votes().has_hung_disk());
+  slow.votes().note_recorded(slow.status().vote);
   job.run_for(100ms);
-  EXPECT_TRUE(job.launchers[0].has_settled_votes());
+  EXPECT_TRUE(job.launchers[0].votes().has_settled_votes());
 }
 
 TEST(Records, OnADeadDiskDoForTheSameMembers) {
   Job job(5, false, 2, 0);
   AttemptAgreement& voter = job.launchers[1];
   const Vote on_disk = voter.status().vote;
-  voter.note_recorded(on_disk);
+  voter.votes().note_recorded(on_disk);
   for (const int rank : {0, 1}) job.fail(rank);
   for (int write = 0; write < 3; ++write) {
     job.run_for(1s);
-    ASSERT_TRUE(voter.do_without_disk());
+    ASSERT_TRUE(voter.votes().do_without_disk());
   }
-  EXPECT_TRUE(job.launchers[0].has_settled_votes());
+  EXPECT_TRUE(job.launchers[0].votes().has_settled_votes());
   EXPECT_EQ(voter.status().vote.id, on_disk.id);
 }
 
@@ -183,14 +185,14 @@ TEST(Records, OnADeadDiskAreGivenUpIfTheOthersHaveTheVotes) {
   Job job(5, false, 3, 2);
   AttemptAgreement& member = job.launchers[1];
   const Vote on_disk = member.status().vote;
-  member.note_recorded(on_disk);
+  member.votes().note_recorded(on_disk);
   job.kill(2);
   for (const int rank : {0, 1})
     job.fail(rank, {.stored = kSaved, .holdings = {{kSaved.id, rank, {rank, rank + 1}}}});
   job.run_for(5s);
-  ASSERT_TRUE(member.do_without_disk());
+  ASSERT_TRUE(member.votes().do_without_disk());
   job.run_for(10s);
-  EXPECT_TRUE(job.launchers[0].has_settled_votes());
+  EXPECT_TRUE(job.launchers[0].votes().has_settled_votes());
   EXPECT_EQ(job.phase(1), LauncherPhase::running);
   EXPECT_EQ(member.plan().lenders.size(), 1);
   EXPECT_FALSE(is_on(*member.status().roll, 1, on_disk.id));
@@ -201,10 +203,11 @@ void run_on_dead_disks(Job& job, const std::map<int, Vote>& disks) {
   for (int step = 0; step < 1000; ++step) {
     for (const auto& [index, on_disk] : disks) {
       AttemptAgreement& launcher = job.launchers[index];
-      launcher.note_recorded(launcher.status().vote.id == on_disk.id ? on_disk : Vote{});
-      if (launcher.is_record_awaited()) launcher.do_without_disk();
+      launcher.votes().note_recorded(launcher.status().vote.id == on_disk.id ? on_disk : Vote{});
+      if (launcher.votes().is_record_awaited()) launcher.votes().do_without_disk();
     }
-    for (AttemptAgreement& each : job.launchers) each.note_data_network({.is_conclusive = true});
+    for (AttemptAgreement& each : job.launchers)
+      each.links().note_data_network({.is_conclusive = true});
     job.run_for(10ms);
   }
 }
@@ -222,7 +225,7 @@ TEST(Records, OfFollowersAreGivenUpOnlyIfTheOthersHaveTheVotes) {
     job.kill(9);
     for (int rank = 0; rank < 12; ++rank) job.fail(rank);
     run_on_dead_disks(job, disks);
-    EXPECT_EQ(job.launchers[0].has_settled_votes(), failing.size() == 1);
+    EXPECT_EQ(job.launchers[0].votes().has_settled_votes(), failing.size() == 1);
     EXPECT_EQ(job.launchers[6].status().vote.id != disks[6].id, failing.size() == 1);
   }
 }
@@ -233,7 +236,7 @@ bool takes_successor_on_a_dead_disk(int places) {
   job.boot_successor(1);
   for (int rank = 0; rank < places; rank += 2) job.fail(rank);
   run_on_dead_disks(job, {{places, job.launchers[1].status().vote}});
-  return job.launchers[0].has_settled_votes();
+  return job.launchers[0].votes().has_settled_votes();
 }
 
 TEST(Records, OnADeadDiskKeepNoSuccessorOut) { EXPECT_TRUE(takes_successor_on_a_dead_disk(3)); }
@@ -246,7 +249,7 @@ TEST(KnownIssues, ADeadDiskKeepsASuccessorOutOfAPair) {
 TEST(Records, OnADeadDiskDoNotDoForASuccessorIfAThirdWasTheHeir) {
   Job job(5, false, 2, 1);
   const Vote on_disk = job.launchers[1].status().vote;
-  job.launchers[1].note_shutdown();
+  job.launchers[1].leaving().note_shutdown();
   job.fail(1);
   job.run_for(100ms);
   ASSERT_EQ(job.launchers[1].status().will.heir.launcher, 2);
@@ -265,12 +268,12 @@ TEST(Records, OnADeadDiskDoNotDoForASuccessorIfAThirdWasTheHeir) {
 TEST(KnownIssues, ADeadDiskStopsAChangeOfMembersThatNeedsItsVote) {
   Job job(5, false, 2, 1);
   AttemptAgreement& survivor = job.launchers[1];
-  survivor.note_recorded(survivor.status().vote);
+  survivor.votes().note_recorded(survivor.status().vote);
   job.kill(0);
   job.fail(1);
   job.run_for(40s);
-  ASSERT_TRUE(survivor.has_hung_disk());
-  EXPECT_FALSE(survivor.do_without_disk());
+  ASSERT_TRUE(survivor.votes().has_hung_disk());
+  EXPECT_FALSE(survivor.votes().do_without_disk());
 }
 
 /// Launcher 1 is only cut off, and goes on with a twin of launcher 0.
@@ -290,7 +293,9 @@ TEST(KnownIssues, AnUntrueWordLetsAJobRunTwice) {
   ASSERT_EQ(job.phase(0), LauncherPhase::idle);
   job.boot(1, true);
   job.run_for(15s);
-  EXPECT_TRUE(std::ranges::all_of(job.launchers, &AttemptAgreement::has_settled_votes));
+  EXPECT_TRUE(std::ranges::all_of(job.launchers, [](const AttemptAgreement& each) {
+    return each.votes().has_settled_votes();
+  }));
 }
 
 TEST(KnownIssues, AnUntrueWordRestoresAnOlderCheckpoint) {
@@ -299,7 +304,7 @@ TEST(KnownIssues, AnUntrueWordRestoresAnOlderCheckpoint) {
   fail_pair(job, 1, {{job.launchers[1].plan().ballot, 2}, 41});
   job.boot(1, true);
   job.run_for(15s);
-  EXPECT_TRUE(job.launchers[0].has_settled_votes());
+  EXPECT_TRUE(job.launchers[0].votes().has_settled_votes());
   EXPECT_EQ(job.launchers[0].plan().base.step, 40);
 }
 

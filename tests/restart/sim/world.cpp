@@ -124,7 +124,7 @@ void World::send(int from, int to, const std::shared_ptr<const Status>& status) 
   const Duration delay = dice_.up_to(dice_.chance(slow_share_) ? 800ms : 5ms);
   line.queue.push_back({std::max(now_, line.cut_until) + delay,
                         abridges ? std::make_shared<Status>(abridge(*status)) : status,
-                        {run_id(sender), sender.rank, agreement.stage()},
+                        {run_id(sender), sender.rank, agreement.runs().stage()},
                         agreement.status().id()});
 }
 
@@ -161,7 +161,7 @@ void World::deliver(int index, int from, const Message& message) {
   landfall::LauncherId& occupant = machine.launcher->occupants[{from, message.sender.launcher}];
   if (!status || message.badge.run != run_id(machine)) {
     if (occupant.incarnation != 0) agreement.note_dead(occupant);
-    if (status) agreement.note_outsider(message.badge);
+    if (status) agreement.runs().note_outsider(message.badge);
     return;
   }
   agreement.receive(*status);
@@ -197,14 +197,15 @@ void World::boot(int index) {
   const std::uint64_t incarnation = dice_.next();
   runs_[incarnation] = machine.run;
   machine.has_dead_disk &= incarnation % 3 != 0;
-  machine.launcher = std::make_unique<Launcher>(
-      Launcher{{rules_for_launcher(),
-                {machine.rank, incarnation, machine.record, machine.vouches, machine.trace},
-                run_id(machine),
-                now_},
-               {layout_, rules_.places}});
+  // NOLINTNEXTLINE(modernize-make-unique): it cannot be moved, and has no constructor.
+  machine.launcher.reset(
+      new Launcher{{rules_for_launcher(),
+                    {machine.rank, incarnation, machine.record, machine.vouches, machine.trace},
+                    run_id(machine),
+                    now_},
+                   {layout_, rules_.places}});
   machine.launcher->ledger.on_store(
-      std::bind_front(&landfall::AttemptAgreement::note_stored, &machine.launcher->agreement));
+      std::bind_front(&landfall::TraceKeeper::note_stored, &machine.launcher->agreement.traces()));
   machine.launcher->busy_at = machine.launcher->booted_at = now_;
   for (int other = 0; other < count_; ++other)
     link(index, other).is_open = link(other, index).is_open = false;
@@ -265,7 +266,8 @@ void World::run_machine(int index) {
   machine.record = agreement.status().vote;
   launcher.may_start_ranks =
       agreement.status().phase != LauncherPhase::idle && agreement.status().tag == tag &&
-      (launcher.may_start_ranks || (launcher.program != nullptr && agreement.has_settled_votes()));
+      (launcher.may_start_ranks ||
+       (launcher.program != nullptr && agreement.votes().has_settled_votes()));
   if (agreement.status().tag != tag && informed_.contains(agreement.status().incarnation)) {
     accepted_informed_.insert(agreement.status().incarnation);
   }
@@ -279,12 +281,12 @@ void World::probe(int index) {
   landfall::AttemptAgreement& agreement = machines_[index].launcher->agreement;
   landfall::ProbeResults results{.is_conclusive = true};
   if (theme_ == Theme::data && has_probes_ && agreement.status().run != 0) {
-    for (const landfall::ProbeTarget& target : agreement.probe_targets()) {
+    for (const landfall::ProbeTarget& target : agreement.links().probe_targets()) {
       if (link(index, target.id.launcher).data_cut_until > now_)
         results.unreachable.push_back(target.id.incarnation);
     }
   }
-  agreement.note_data_network(std::move(results));
+  agreement.links().note_data_network(std::move(results));
 }
 
 void World::act_on_phase(int index, LauncherPhase before) {
@@ -368,8 +370,9 @@ void World::exit_launcher(int index) {
     machine.boots_at = now_ + dice_.up_to(theme_ == Theme::rolling ? 300ms : 10s);
   const landfall::AttemptAgreement& agreement = machine.launcher->agreement;
   was_user_told_ |= agreement.status().phase != LauncherPhase::left ||
-                    agreement.status().has_given_up() || agreement.last_checkpoint().exists();
-  const bool leaves_trace = agreement.leaves_trace();
+                    agreement.status().has_given_up() ||
+                    agreement.leaving().last_checkpoint().exists();
+  const bool leaves_trace = agreement.traces().leaves_trace();
   lose_memory(index, true);
   if (!leaves_trace) machine.trace = {};
   if (machine.run + 1 < std::ssize(judges_)) {

@@ -1,9 +1,6 @@
-// Keeping the ranks of two attempts apart when the launchers cannot tell each other of their end.
-// One that is cut off kills its ranks soon after its job has failed, and the others wait as long.
+#include "launcher/restart/old_ranks.hpp"
 
 #include <algorithm>
-
-#include "launcher/restart/attempt_agreement.hpp"
 
 namespace landfall {
 namespace {
@@ -13,7 +10,7 @@ constexpr Duration kHeartbeatSkew = std::chrono::seconds(1);
 
 }  // namespace
 
-void AttemptAgreement::watch_fence() {
+void OldRanks::watch_fence() {
   for (const Peer* each : roster_.present()) {
     const Status& status = each->status;
     if (status.history.ballot == 0 || status.run != self_.run) continue;
@@ -27,25 +24,26 @@ void AttemptAgreement::watch_fence() {
   const bool misses_some =
       self_.role == Role::stand_in ||
       std::ranges::any_of(roster_.all(), [](const auto& each) { return each.second.is_silent; });
-  self_.outlook.is_outvoted = misses_some && may_the_unheard_go_on();
+  self_.outlook.is_outvoted = misses_some && state_.may_the_unheard_go_on();
 }
 
-bool AttemptAgreement::may_be_replaced() const {
+bool OldRanks::may_be_replaced() const {
   const auto is_outvoted = [](const Status* each) { return each->outlook.is_outvoted; };
   const std::vector<const Status*>& guides = roster_.guides();
-  return may_restart() &&
+  return budget_.may_restart() &&
          (guides.empty() ? is_outvoted(&self_) : std::ranges::all_of(guides, is_outvoted));
 }
 
-bool AttemptAgreement::has_heard_enough_within(Duration time) const {
+bool OldRanks::has_heard_enough_within(Duration time) const {
   if (self_.role == Role::stand_in) return false;
   const auto is_unheard = [&](const auto& each) {
-    return !each.second.has_exited() && awake_ - each.second.heard_at >= time;
+    return !each.second.has_exited() && state_.awake - each.second.heard_at >= time;
   };
   if (std::ranges::none_of(roster_.all(), is_unheard)) return true;
   // One that has exited, or is not listed here, may have voted too. So may a predecessor.
   CastVotes others;
-  for (int launcher = 0; launcher < launchers(); ++launcher) others.emplace(launcher, kAnyVote);
+  for (int launcher = 0; launcher < state_.launchers(); ++launcher)
+    others.emplace(launcher, kAnyVote);
   for (const auto& each : roster_.all()) {
     const auto& [id, peer] = each;
     if (!is_unheard(each) && !peer.has_exited() && peer.status.run == self_.run &&
@@ -55,7 +53,7 @@ bool AttemptAgreement::has_heard_enough_within(Duration time) const {
   return !missing_votes(*self_.roll, others).empty();
 }
 
-std::uint32_t AttemptAgreement::find_oldest_ranks() const {
+std::uint32_t OldRanks::find_oldest_ranks() const {
   for (const auto& entry : sightings_) {
     const std::uint32_t ballot = entry.first;
     const Sighting& sighting = entry.second;
@@ -69,21 +67,21 @@ std::uint32_t AttemptAgreement::find_oldest_ranks() const {
                              peer.status.has_ranks();
       if (peer.is_present) return had_ranks;
       // One that a twin has displaced has no status any more, but is not proved dead.
-      const auto holder = holders_.find(each.first.incarnation);
-      const bool is_displaced =
-          peer.status.incarnation == 0 && holder != holders_.end() && holder->second == ballot;
+      const auto holder = state_.holders.find(each.first.incarnation);
+      const bool is_displaced = peer.status.incarnation == 0 && holder != state_.holders.end() &&
+                                holder->second == ballot;
       const Duration is_alone_at = peer.heard_at + rules_.silence + kCallingAgain + kHeartbeatSkew;
       return (peer.has_exited() ? is_displaced : had_ranks) &&
-             awake_ < std::max(has_failed_at, is_alone_at) + kTimeToFence;
+             state_.awake < std::max(has_failed_at, is_alone_at) + kTimeToFence;
     };
-    if ((sighting.lacked_guides && awake_ < has_failed_at + kTimeToFence) ||
+    if ((sighting.lacked_guides && state_.awake < has_failed_at + kTimeToFence) ||
         std::ranges::any_of(roster_.all(), may_have_ranks))
       return ballot;
   }
   return UINT32_MAX;
 }
 
-bool AttemptAgreement::are_old_ranks_gone() const {
+bool OldRanks::are_old_ranks_gone() const {
   return std::ranges::none_of(roster_.present(), [&](const Peer* each) {
     return each->status.run == self_.run && each->status.outlook.oldest_ranks < plan_.ballot;
   });

@@ -1,68 +1,66 @@
-// A launcher whose machine is going away: who takes its pieces, and when it may exit.
+#include "launcher/restart/leaving.hpp"
 
 #include <algorithm>
 #include <utility>
 
-#include "launcher/restart/attempt_agreement.hpp"
-
 namespace landfall {
 
-void AttemptAgreement::note_shutdown() {
+void Leaving::note_shutdown() {
   if (!std::exchange(self_.is_leaving, true))
-    told_to_end_at_ = heir_seen_at_ = handed_at_ = heir_wanted_at_ = awake_;
-  has_news_ = true;
+    told_to_end_at_ = heir_seen_at_ = handed_at_ = heir_wanted_at_ = state_.awake;
+  state_.has_news = true;
 }
 
 /// Those of the run, or else those that have returned to it.
-Launchers AttemptAgreement::list_stayers() const {
+Launchers Leaving::list_stayers() const {
   Launchers stayers;
   Launchers returned;
   for (const Peer* each : roster_.present()) {
     const Status& status = each->status;
     if (status.is_leaving) continue;
-    if (status.run == self_.run || place_of(status.id()) >= 0) stayers.push_back(&status);
+    if (status.run == self_.run || state_.place_of(status.id()) >= 0) stayers.push_back(&status);
     if (status.has_returned_to(self_.run)) returned.push_back(&status);
   }
   return stayers.empty() ? returned : stayers;
 }
 
-bool AttemptAgreement::hears_a_leaver() const {
+bool Leaving::hears_a_leaver() const {
   return std::ranges::any_of(roster_.present(),
                              [](const Peer* each) { return each->status.is_leaving; });
 }
 
-bool AttemptAgreement::hears_a_member_that_stays() const {
+bool Leaving::hears_a_member_that_stays() const {
   return std::ranges::any_of(list_stayers(),
-                             [&](const Status* each) { return place_of(each->id()) >= 0; });
+                             [&](const Status* each) { return state_.place_of(each->id()) >= 0; });
 }
 
 /// Whether every launcher was told to end before any has exited, so that none has a successor. One
 /// that is not stranded may have exited since its last word.
-bool AttemptAgreement::is_cancelled() const {
+bool Leaving::is_cancelled() const {
   std::set<int> told;
   for (const Peer* each : roster_.present()) {
     if (each->status.will.is_stranded) told.insert(each->status.launcher);
   }
-  return std::ssize(told) == launchers();
+  return std::ssize(told) == state_.launchers();
 }
 
 /// A successor that has just been started could take the pieces, so it gets time to be heard.
-void AttemptAgreement::judge_whether_all_leave() {
+void Leaving::judge_whether_all_leave() {
   const bool is_stranded = self_.is_leaving && self_.run != 0 && list_stayers().empty();
-  has_news_ |= std::exchange(self_.will.is_stranded, is_stranded) != is_stranded;
-  if (!is_stranded) stayer_seen_at_ = awake_;
+  state_.has_news |= std::exchange(self_.will.is_stranded, is_stranded) != is_stranded;
+  if (!is_stranded) stayer_seen_at_ = state_.awake;
   const auto may_hold_pieces = [](const Peer* each) {
     return each->status.phase != LauncherPhase::idle || !each->status.holdings.empty();
   };
   const bool all_leave =
       is_stranded && self_.role == Role::coordinator &&
-      (self_.will.all_leave || is_cancelled() || awake_ - stayer_seen_at_ >= kSettling ||
+      (self_.will.all_leave || is_cancelled() || state_.awake - stayer_seen_at_ >= kSettling ||
        std::ranges::none_of(roster_.present(), may_hold_pieces));
-  has_news_ |= std::exchange(self_.will.all_leave, all_leave) != all_leave;
+  state_.has_news |= std::exchange(self_.will.all_leave, all_leave) != all_leave;
 }
 
 /// Each gets one of those that hold the least, so a spare if there is one.
-void AttemptAgreement::offer_heirs() {
+void Leaving::offer_heirs() {
   Will& will = self_.will;
   const auto before = std::exchange(will.offers, {});
   if (self_.role == Role::follower || self_.run == 0 || !hears_a_leaver()) return;
@@ -77,7 +75,7 @@ void AttemptAgreement::offer_heirs() {
   for (const Peer* each : roster_.present()) {
     const Status& leaver = each->status;
     if (!leaver.is_leaving || leaver.will.is_settled) continue;
-    heir_wanted_at_ = awake_;
+    heir_wanted_at_ = state_.awake;
     if (leaver.will.heir.incarnation != 0) continue;
     std::map<std::size_t, Launchers> by_load;
     for (const Status* stayer : stayers) {
@@ -91,11 +89,11 @@ void AttemptAgreement::offer_heirs() {
     will.offers[leaver.incarnation] = heir->id();
     ++loads[heir->incarnation];
   }
-  has_news_ |= will.offers != before;
+  state_.has_news |= will.offers != before;
 }
 
 /// It does so before its ranks are gone, since the coordinators may be leaving too.
-void AttemptAgreement::choose_heir() {
+void Leaving::choose_heir() {
   Will& will = self_.will;
   const Peer& heir = roster_[will.heir];
   if (heir.has_exited() || heir.status.is_leaving) note_answer(HeirAnswer::refuses);
@@ -103,8 +101,8 @@ void AttemptAgreement::choose_heir() {
     if (will.heir.incarnation != 0 || std::ranges::count(will.passed_over, id.incarnation) > 0)
       return;
     will.heir = id;
-    heir_seen_at_ = awake_;
-    has_news_ = true;
+    heir_seen_at_ = state_.awake;
+    state_.has_news = true;
   };
   for (const Peer* each : roster_.present()) {
     const auto& offers = each->status.will.offers;
@@ -118,7 +116,7 @@ void AttemptAgreement::choose_heir() {
 }
 
 /// The members of that attempt have all pieces.
-bool AttemptAgreement::runs_without_this_one() const {
+bool Leaving::runs_without_this_one() const {
   const std::uint32_t newest = self_.newest_ballot;
   if (self_.ballot >= newest ||
       std::ranges::count(self_.inherited_histories, newest, &History::ballot) > 0)
@@ -132,13 +130,13 @@ bool AttemptAgreement::runs_without_this_one() const {
   return runs;
 }
 
-bool AttemptAgreement::hears_that_all_leave() const {
+bool Leaving::hears_that_all_leave() const {
   return list_stayers().empty() && std::ranges::any_of(roster_.all(), [&](const auto& each) {
            return each.second.status.will.all_leave && each.second.heard_at >= told_to_end_at_;
          });
 }
 
-void AttemptAgreement::give_up_checkpoint() {
+void Leaving::give_up_checkpoint() {
   Launchers reaped;
   for (const auto& [id, peer] : roster_.all()) {
     const Status& status = peer.status;
@@ -148,9 +146,11 @@ void AttemptAgreement::give_up_checkpoint() {
   last_checkpoint_ = choose_base(reaped);
 }
 
-void AttemptAgreement::wait_to_leave() {
-  hold_wait();
-  const auto time_since = [&](Duration then) { return awake_ - std::max(then, phase_since_); };
+void Leaving::wait_to_leave() {
+  state_.hold_wait();
+  const auto time_since = [&](Duration then) {
+    return state_.awake - std::max(then, state_.phase_since);
+  };
   const bool all_leave = hears_that_all_leave();
   // Followers do not hear each other, so a coordinator's last word tells them that all have left.
   const auto is_a_leaving_follower = [](const Peer* each) {
@@ -159,7 +159,7 @@ void AttemptAgreement::wait_to_leave() {
   if (all_leave && self_.role == Role::coordinator && time_since(handed_at_) < rules_.patience &&
       std::ranges::any_of(roster_.present(), is_a_leaving_follower))
     return;
-  const bool job_ends = !may_run_again() || all_leave;
+  const bool job_ends = !budget_.may_run_again() || all_leave;
   const bool is_overdue = time_since(heir_seen_at_) >= rules_.silence + kCallingAgain;
   const bool is_needless = (self_.history.ballot == 0 && self_.inherited_histories.empty()) ||
                            (!heir() && runs_without_this_one());
@@ -167,71 +167,75 @@ void AttemptAgreement::wait_to_leave() {
   Will& will = self_.will;
   if (!will.is_settled && (job_ends || is_needless || is_hopeless)) {
     if (heir()) note_answer(HeirAnswer::refuses);
-    will.is_settled = has_news_ = true;
-    if (!is_needless && may_run_again() && will.is_stranded) give_up_checkpoint();
+    will.is_settled = state_.has_news = true;
+    if (!is_needless && budget_.may_run_again() && will.is_stranded) give_up_checkpoint();
   }
   if (is_overdue && heir()) note_answer(HeirAnswer::refuses);
   // Followers get their heirs from a coordinator, and their signals may come after its own.
-  const bool is_needed = self_.role == Role::coordinator && rules_.coordinators < launchers() &&
-                         self_.run != 0 && awake_ < heir_wanted_at_ + kShutdownSpread;
+  const bool is_needed = self_.role == Role::coordinator &&
+                         rules_.coordinators < state_.launchers() && self_.run != 0 &&
+                         state_.awake < heir_wanted_at_ + kShutdownSpread;
   // If a spare exited before the others had their signals, they would wait for its successor.
   const bool is_early = is_needless && will.heir.incarnation == 0 && self_.run != 0 &&
-                        awake_ < told_to_end_at_ + kShutdownSpread;
+                        state_.awake < told_to_end_at_ + kShutdownSpread;
   const bool stays =
       is_needed || is_early || ((will.is_stranded || !self_.is_recorded()) && !is_overdue);
   if (!will.is_settled || (stays && !job_ends)) return;
   leaves_with_all_ = all_leave;
-  end(LauncherPhase::left, "");
+  state_.end(LauncherPhase::left, "");
 }
 
-/// Of two nodes, the reboot of one may take a vote that the other needs. If nobody else knows of
-/// their attempt, the leaver's successor cannot use the vote without this launcher.
-Voters AttemptAgreement::list_proxies() const {
-  if (last_members_.size() != 2 || self_.history.ballot <= renounced_at_) return {};
-  const Status& other = roster_[last_members_[1 - self_.history.place].id()].status;
-  const Vote& lasting = other.is_recorded() ? other.vote : other.recorded;
-  if (other.phase != LauncherPhase::left || lasting.proxy != self_.incarnation ||
-      other.tag != self_.history.tag || other.will.has_asked_other_than(self_.incarnation))
-    return {};
-  return {{other.launcher, other.vote.id}};
-}
-
-std::optional<LauncherId> AttemptAgreement::heir() const {
+std::optional<LauncherId> Leaving::heir() const {
   const Will& will = self_.will;
   if (!self_.may_hand_on() || will.is_settled || will.heir.incarnation == 0) return std::nullopt;
   return will.heir;
 }
 
-void AttemptAgreement::note_answer(HeirAnswer answer) {
-  heir_seen_at_ = awake_;
+void Leaving::note_answer(HeirAnswer answer) {
+  heir_seen_at_ = state_.awake;
   if (answer == HeirAnswer::has_more) {
-    handed_at_ = awake_;
+    handed_at_ = state_.awake;
   } else if (answer == HeirAnswer::has_all) {
-    self_.will.is_settled = has_news_ = true;
+    self_.will.is_settled = state_.has_news = true;
   } else {
     self_.will.passed_over.push_back(std::exchange(self_.will.heir, {}).incarnation);
-    has_news_ = true;
+    state_.has_news = true;
   }
 }
 
-bool AttemptAgreement::may_inherit_from(const LauncherId& id) const {
+bool Leaving::may_inherit_from(const LauncherId& id) const {
   const Peer& leaver = roster_[id];
   return !self_.is_leaving && !is_final(self_.phase) && !leaver.has_exited() && !leaver.is_silent &&
          (leaver.status.run == self_.run || self_.has_returned_to(leaver.status.run)) &&
          leaver.status.may_hand_on() && leaver.status.will.heir == self_.id();
 }
 
-void AttemptAgreement::note_inheritance(const LauncherId& from, std::vector<Holding> holdings) {
+void Leaving::note_inheritance(const LauncherId& from, std::vector<Holding> holdings) {
   const Status& leaver = roster_[from].status;
   if (self_.has_returned_to(leaver.run)) {
-    join_run(leaver.run, leaver.roll);
+    state_.join_run(leaver.run, leaver.roll);
     self_.newest_ballot = leaver.newest_ballot;
-    note_input(leaver.input);
+    state_.note_input(leaver.input);
   }
   self_.inherited_histories.push_back(leaver.history);
   std::ranges::copy(leaver.inherited_histories, std::back_inserter(self_.inherited_histories));
   self_.holdings = std::move(holdings);
-  has_news_ = true;
+  state_.has_news = true;
+}
+
+bool Leaving::may_have_successor() const {
+  int cancelled = 0;
+  for (int launcher = 0; leaves_with_all_ && launcher < state_.launchers(); ++launcher) {
+    const Status& status = roster_.best(launcher).status;
+    if (status.run == self_.run && is_final(status.phase) && status.knows_of_the_end()) ++cancelled;
+  }
+  if (cancelled == state_.launchers()) return false;
+  if (self_.phase != LauncherPhase::failed || !self_.interrupted) return !has_outcome(self_.phase);
+  // An interrupt ends the job only for those that have heard of it.
+  return std::ranges::any_of(state_.last_members, [&](const Member& each) {
+    const Status& status = roster_[each.id()].status;
+    return roster_.expects(each.id()) && !status.interrupted && !has_outcome(status.phase);
+  });
 }
 
 }  // namespace landfall
