@@ -16,18 +16,11 @@ namespace {
 /// A caller that starts a plan often waits for it at once, and then needs no thread woken.
 constexpr Duration kHandOverDelay = std::chrono::microseconds(100);
 
-/// A program that keeps coming back this soon gains less from that thread than its timer costs.
-constexpr Duration kPromptReturn = std::chrono::microseconds(400);
-constexpr int kPromptReturnsInARow = 8;
-
-/// A timer beyond the kernel's next tick is set and cancelled without touching the hardware, which
-/// in a virtual machine saves 25 us a call. See journal/small-steps.md.
-constexpr Duration kSafetyNet = std::chrono::milliseconds(5);
-
-/// Behind that, a lost vote waits for 5 ms while its sender computes. So each such time outside the
-/// library pays for one exact timer, which costs a hundredth of it.
-constexpr Duration kAbsencePerTimer = std::chrono::microseconds(2500);
-constexpr std::int64_t kMostExactTimers = 32;
+constexpr Duration kSafetyNet = CallPace::kSafetyNet;
+/// A caller moves that net on this often, so that it stays beyond the next tick.
+constexpr Duration kNetStride = std::chrono::milliseconds(1);
+/// A caller that stands in for the thread makes passes while they find work, for at most so long.
+constexpr Duration kLongestHelp = std::chrono::milliseconds(1);
 
 /// A pass visits every active step. With so many, one for each call would take quadratic time.
 constexpr std::size_t kCrowdOfSteps = 1024;
@@ -86,20 +79,13 @@ bool RankDriver::poll(Time now, int own_waiters) {
   return worked;
 }
 
-void RankDriver::on_return(Time now) {
-  const Duration absence = now - std::min(now, std::exchange(idle_since_, kNever));
-  exact_timers_ =
-      static_cast<int>(std::min(exact_timers_ + absence / kAbsencePerTimer, kMostExactTimers));
-}
-
-void RankDriver::poll() {
-  const Time now = clock_now();
-  on_return(now);
-  if (const Time left_at = std::exchange(left_at_, kNever); left_at != kNever) {
-    prompt_returns_ =
-        now - left_at < kPromptReturn ? std::min(prompt_returns_ + 1, kPromptReturnsInARow) : 0;
-  }
-  if (now >= break_ends_) poll(now, 0);
+void RankDriver::poll(bool waits) {
+  Time now = clock_now();
+  pace_.on_return(now, waits);
+  const Time until = now + kLongestHelp;
+  while (now >= break_ends_ && poll(now, 0) && !waits && pace_.keeps_calling() &&
+         progress_.is_active() && (now = clock_now()) < until)
+    continue;
 }
 
 void RankDriver::review_turns(Time now) {
@@ -148,7 +134,6 @@ RankDriver::Waiter::Waiter(RankDriver& driver, Lock& lock)
   ++driver.waiters_;
   driver.set_timer(kNever);
   const Time now = clock_now();
-  driver.on_return(now);
   if (driver.takes_turns(now)) driver.attachment_.home.go();
   if (!driver.config_.ranks_spin && !driver.config_.ranks_yield) return;
   began_at_ = now;
@@ -211,15 +196,16 @@ void RankDriver::Waiter::rest(Time now, Time until) {
 void RankDriver::hand_over() {
   if (waiters_.load() != 0) return;
   const Time now = clock_now();
-  (progress_.is_active() ? left_at_ : idle_since_) = now;
+  pace_.on_leave(now, progress_.is_active());
   Time due = is_crowded() ? std::max(break_ends_, now) : progress_.deadline();
   if (due == kNever && !progress_.is_active()) return;
-  if (progress_.is_active() && prompt_returns_ == kPromptReturnsInARow) {
-    due = now + kSafetyNet;
+  if (progress_.is_active() && pace_.keeps_calling()) {
+    due = pace_.trusted_until();
+    if (timer_at_ <= due - kNetStride) set_timer(due);
   } else if (progress_.is_active()) {
     due = std::min(due, now + kHandOverDelay);
-  } else if (exact_timers_ != 0) {
-    if (due < timer_at_) --exact_timers_;
+  } else if (pace_.affords_exact_timer()) {
+    if (due < timer_at_) pace_.on_exact_timer();
   } else if (!progress_.is_lossy()) {
     due = std::min(std::max(due, now + kSafetyNet), progress_.urgent_deadline());
   }
@@ -277,6 +263,10 @@ RankDriver::Wait RankDriver::work(Lock& lock, Time until) {
   if (!lock) return {std::min(until, now + kHandOverDelay)};
   if (timer_at_ <= now) timer_at_ = kNever;
   if (now < break_ends_) return {std::min(until, break_ends_)};
+  if (now < pace_.trusted_until() - kNetStride && progress_.is_active()) {
+    set_timer(pace_.trusted_until());
+    return {until};
+  }
   const std::uint32_t rings = bell_.doze();
   const ScopeExit rouses([&] { bell_.rouse(); });
   if (progress_.awaits_answer()) progress_.expect_datagram();

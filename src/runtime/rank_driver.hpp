@@ -6,6 +6,7 @@
 
 #include "base/spinner.hpp"
 #include "runtime/attachment.hpp"
+#include "runtime/call_pace.hpp"
 #include "runtime/in_forked_child.hpp"
 #include "runtime/progress.hpp"
 #include "transport/udp/udp_socket.hpp"
@@ -49,8 +50,9 @@ class RankDriver {
   Progress& progress() { return progress_; }
   Bell& bell() const { return bell_; }
 
-  /// One pass, by a caller that does not wait. Among very many steps, it may leave that for later.
-  void poll();
+  /// A pass by a caller, which `waits` next if that is not enough. One that keeps calling without
+  /// waiting makes as many as find work. Among very many steps, it may leave all for later.
+  void poll(bool waits = false);
   /// Call before a poll() that follows the end of the job. The first such makes its pass, which
   /// reads the verdict on all steps.
   void on_job_over() {
@@ -91,7 +93,6 @@ class RankDriver {
   bool yield_until_news(std::uint32_t rings, bool polls, Time until);
   void sleep(Lock& lock, Poller who, std::uint32_t rings, Time until);
   Wait work(Lock& lock, Time until);
-  void on_return(Time now);
   void set_timer(Time time);
   void set_up_child() const;
 
@@ -112,10 +113,7 @@ class RankDriver {
   std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
   Time timer_at_ = kNever;
   Time break_ends_{};       ///< After a pass over a crowd, only a waiter makes another before this.
-  Time left_at_ = kNever;   ///< When a caller last left a step unfinished.
-  int prompt_returns_ = 0;  ///< How often in a row one has soon come back to it.
-  Time idle_since_ = kNever;  ///< When a caller last left with no step unfinished.
-  int exact_timers_ = 0;      ///< How many such callers may yet do without the safety net.
+  CallPace pace_;
   bool is_job_over_ = false;
 };
 

@@ -68,19 +68,20 @@ class Session {
     /// Makes progress, and tells whether `done` holds. Throws if it does not and the job is over.
     template <class Done>
     bool test(Done done) {
-      return test(done, session_.driver_);
+      return test(done, [&] { session_.driver_.poll(); });
     }
 
     /// Works or sleeps until `done`. Calls `meanwhile` several times a second.
     template <class Done, class Meanwhile>
     void await(Done done, Meanwhile meanwhile) {
-      if (test(std::ref(done))) return;
+      if (test(std::ref(done), [&] { session_.driver_.poll(true); })) return;
       const Timeline::Waiting waiting(timeline());
       RankDriver::Waiter waiter(session_.driver_, lock_);
       Time now = clock_now();
       const ActivityLog::Waiting counted(activity(), now);
       hook_due_ = now + kHookPeriod;
-      for (Time look_due = now + kLookPeriod; !test(std::ref(done), waiter); now = clock_now()) {
+      const auto poll = [&] { waiter.poll(); };
+      for (Time look_due = now + kLookPeriod; !test(std::ref(done), poll); now = clock_now()) {
         if (now >= look_due) {
           look_due = now + kLookPeriod;
           aborting_without_heap(std::ref(meanwhile));
@@ -128,12 +129,12 @@ class Session {
     static constexpr Duration kLongestSleep = 3 * kBeatPeriod;
     static constexpr Duration kLookPeriod = kBeatPeriod / 2;
 
-    template <class Done, class Poller>
-    bool test(Done done, Poller& poller) {
+    template <class Done, class Poll>
+    bool test(Done done, Poll poll) {
       // The verdict on each step comes before the failure, so the failure is read first.
       const bool over = session_.is_over();
       if (over) session_.driver_.on_job_over();
-      aborting_without_heap([&] { poller.poll(); });
+      aborting_without_heap(poll);
       if (done()) return true;
       if (over) fail();
       return false;
