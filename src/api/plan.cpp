@@ -73,6 +73,7 @@ class Plan::State {
     if (!request_) open(call);
     if (ready_ < share) request_->mark_ready(call, ready_ = share);
     call.poll();
+    request_->leave_running(call);
   } catch (const Error& error) {
     note_failure_before_start(error);
     throw;
@@ -88,6 +89,7 @@ class Plan::State {
     ++steps_;
     request_->start(call);
     call.poll();
+    request_->leave_running(call);
   } catch (const Error& error) {
     note_failure_before_start(error);
     throw;
@@ -184,6 +186,7 @@ class Plan::State {
     Session::Call call(session_, operation_, steps_);
     request_.emplace(team_->start(turn, call, vote_, &schedule_));
     request_->poll(call);
+    request_->leave_running(call);
   }
 
   void open(Session::Call& call) {
@@ -216,6 +219,7 @@ class Plan::State {
       if (waits) {
         request_->wait(call, {}, [&] { wait->look(); });
       } else if (!request_->test(call)) {
+        request_->leave_running(call);
         return false;
       }
     } catch (const Error& error) {

@@ -36,6 +36,10 @@ class Request {
 
   /// Makes progress, and ends the request if that throws.
   void poll(Session::Call& call);
+  /// For a call that goes back to the program while the step goes on.
+  void leave_running(Session::Call& call) const {
+    if (step_.is_driven_by(Driver::lanes)) call.make_way_for_lane();
+  }
   /// Ends a request that was never started.
   void withdraw(Session::Call& call);
 

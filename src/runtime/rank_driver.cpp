@@ -27,6 +27,9 @@ constexpr std::size_t kCrowdOfSteps = 1024;
 /// In case the process was paused during a pass.
 constexpr Duration kLongestBreak = std::chrono::milliseconds(25);
 
+/// Calls in a burst share one turn of the lane.
+constexpr Duration kLeastBetweenWays = std::chrono::microseconds(20);
+
 thread_local Spinner spinner;
 
 Node node_of(const Attachment& attachment) {
@@ -86,6 +89,19 @@ void RankDriver::poll(bool waits) {
   while (now >= break_ends_ && poll(now, 0) && !waits && pace_.keeps_calling() &&
          progress_.is_active() && (now = clock_now()) < until)
     continue;
+}
+
+/// A spinning lane has yielded to this thread, and would wait for the end of its time slice.
+void RankDriver::make_way_for_lane(Lock& lock) {
+  thread_local Spinner way;  // It rests if the core goes to another program instead.
+  thread_local Time last;
+  const Time now = clock_now();
+  if (!config_.ranks_spin || now < last + kLeastBetweenWays) return;
+  lock.unlock();
+  way.expect_work(now);
+  way.spin(now);
+  way.on_work(last = clock_now());
+  lock.lock();
 }
 
 void RankDriver::review_turns(Time now) {

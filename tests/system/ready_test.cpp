@@ -86,6 +86,7 @@ TEST(Ready, TheMarkedShareLandsWithoutFurtherCalls) {
   for (const bool is_private : {false, true}) {
     Slabs it(job, 40'000, is_private, false);
     it.fill(1, 0, it.count);
+    for (int call = 0; call < 50; ++call) it.plan.ready(0, 4);  // The progress thread withdraws.
     it.plan.ready(3, 4);
     EXPECT_TRUE(eventually([&] { return it.has_landed(stranger, 1, 29'999); }));
     EXPECT_FALSE(it.has_landed(stranger, 1, 30'000));

@@ -1,6 +1,6 @@
 find_package(rapidcheck REQUIRED)
 
-add_executable(unit_tests base_test.cpp connection_test.cpp congestion_test.cpp rounds_test.cpp
+add_executable(unit_tests base_test.cpp connection_test.cpp call_pace_test.cpp congestion_test.cpp rounds_test.cpp
                           lane_test.cpp send_queue_test.cpp spinner_test.cpp
                           path_test.cpp shape_test.cpp step_test.cpp wire_test.cpp
                           kill_switch_test.cpp lease_test.cpp teller_test.cpp lane_choice_test.cpp)
