@@ -30,6 +30,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [notions-of-slow](notions-of-slow.md) | Most rules for slow networks are needed, and the health of links cannot replace them. | |
 | [pencils](pencils.md) | A lane counts the votes of teams that run side by side, ranks on shared cores yield, and both drivers stay. | |
 | [who-drives](who-drives.md) | When lanes move a step's blocks, and when ranks do. | |
+| [ready](ready.md) | A plan sends each slab once it is computed, and a program that keeps calling does the work itself. | |
 | [who-gets-the-core](who-gets-the-core.md) | Where threads outnumber cores, lanes give way to entering ranks and to each other. | |
 | [step-protocol](step-protocol.md) | Blocks leave once their two ends are ready, and nodes vote by recursive k-ing. | Its part on sockets, by the two above |
 | [who-sends](who-sends.md) | Where ranks drive, one sends a target the small blocks of its whole node. | |

@@ -114,7 +114,7 @@ class RankDriver {
   std::atomic<Time> waiter_polled_at_{};
   std::atomic<Poller> poller_ = Poller::nobody;  ///< Who sleeps on the socket.
   Time timer_at_ = kNever;
-  Time break_ends_{};       ///< After a pass over a crowd, only a waiter makes another before this.
+  Time break_ends_{};  ///< After a pass over a crowd, only a waiter makes another before this.
   CallPace pace_;
   bool is_job_over_ = false;
 };

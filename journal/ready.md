@@ -1,0 +1,60 @@
+# Sending a step's blocks while they are computed
+
+## The problem
+
+Where the link is the limit, no all-to-all beats MPI's by much. A time step can, since a slab may leave once it is computed. Plans in chunks
+could do that, at the price of a vote for each chunk, and they gained a third of what hand-written MPI does.
+
+The model here is a split-step solver with two transposes a step and about 21 ms of arithmetic. Unless a table says otherwise it ran on four pinned ranks
+on four nodes, with blocks of 1 MiB in 16 slabs, on four cores of a busy machine. Times are ms a step, and runs differ by up to 10%.
+
+## Why the promises hold
+
+`plan.ready(done, all)` lets a released step send a share of each block. Receivers, votes and the wire do not change.
+
+| Promise | Reason |
+|---|---|
+| P1, P2 | Parts land only in released regions, and are counted like any bytes. The share is rounded down to whole elements. |
+| P5, entry | `done` is under `all`, so every block lacks its last element until its source has entered. Blocks still show who has. |
+| P5, one-sided calls | A part waits for the calls before its `ready`. A later call can reach a step's buffers only if they are symmetric, or as the local end of a get. A symmetric source sends nothing early, a symmetric target opens its region only after the entry vote, and such a get is refused. |
+| P6 | The step counts as outflow from its first early byte, so the votes of other steps are confirmed. |
+
+Refusing every one-sided call between `ready` and `start` was the other option. It would have broken halos within the loop, and other threads.
+
+A rank that has sent a part sends the rest too, without a carrier. Otherwise 8×8 and 4×16, whose blocks are carried at any size, would have gained nothing.
+Early parts are not faulted in: the program has just written them, and touching the rest would race with it.
+
+## Who takes the core
+
+| Change | Case, at 2 Gbit/s | Before | After |
+|---|---|--:|--:|
+| The progress thread keeps away while calls keep coming | Ordinary memory | 35.3 | 26.1 to 26.8 |
+| | Its CPU time | 5.6 | 0.03 |
+| | Eight plans in chunks | 38.3 | 31.3 |
+| A plan's calls yield to a spinning lane | Private memory | 36.3 to 37.2 | 25.7 to 28.6 |
+| | The lanes' CPU time | 7.8 to 8.1 | 4.2 to 5.2 |
+
+Blocking MPI took 45.6 to 46.4, and MPI with a send for each slab 26.7 to 27.1.
+
+**The thread** woke for every train. The rule that held it back needed gaps under 0.4 ms, its timer was never moved on, and once awake it stayed until the step's end.
+Now a call that does not wait may come up to 2.5 ms after the last. One that waits keeps the old bound, since `start`, 1 ms of arithmetic and `wait` need the thread.
+A caller that stands in for it makes passes until one finds nothing, since a single pass sends only 220 KiB.
+
+**A lane** that spins has yielded to the rank, and nothing wakes a thread that is runnable. So it waited for the end of the rank's time slice.
+
+| Lanes, two runs each | Step |
+|---|--:|
+| Spin, as before | 36.3, 37.2 |
+| Sleep at once | 34.2, 40.2 |
+| Sleep, on a core of their own choice, and the rank yields | 32.3, 33.8 |
+| The same, napping for 1 ms | 29.1, 31.8 |
+| **Spin, and the rank yields** | **25.7, 27.2** |
+| Ranks drive instead | 27.2, 27.2 |
+
+The first guess was that a streamed plan should change its driver, by a flag in its vote. The yield gains as much, and also serves large teams, which ranks never drive.
+A lane whose link is the limit still sleeps, and takes 10 ms of a step of 43. That is hidden there, and costs up to 8 ms where link and arithmetic are nearly equal.
+
+## An idle pass
+
+A waiting rank's pass makes one system call, `recvmmsg`, and it yields between passes. Yielding only every 20 µs changed nothing: 84 to 97 µs against 89 to 98 at 4×1 and 1 KiB,
+29 to 38 against 27 to 39 at 2×2, and 6 to 9 on one node. The yield is also when other threads get the session's lock, and a lane the core. So it stays.
