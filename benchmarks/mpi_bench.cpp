@@ -3,6 +3,7 @@
 #include <mpi.h>
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <limits>
 #include <stdexcept>
 
@@ -40,6 +41,7 @@ class MpiCollective : public Subject {
         send_(workload.send()),
         receive_(workload.receive()) {
     if (options.teams > 1) MPI_Comm_split(world_, workload.team(), rank, &team_);
+    for (int side = 0; side < 4; ++side) neighbours_[side] = workload.neighbour(side);
     MPI_Alloc_mem(send_.bytes, MPI_INFO_NULL, &send_.data);
     if (operation_ == BenchOperation::put) {
       MPI_Win_allocate(receive_.bytes, 1, MPI_INFO_NULL, world_, &receive_.data, &window_);
@@ -68,12 +70,14 @@ class MpiCollective : public Subject {
 
  private:
   void put_to_all();
+  void exchange_halo();
 
   BenchOperation operation_;
   bool then_barrier_;
   int block_;
   int rank_;
   int ranks_;
+  std::array<int, 4> neighbours_{};
   MpiSide send_;
   MpiSide receive_;
   MPI_Comm world_ = MPI_COMM_WORLD;
@@ -125,8 +129,24 @@ void MpiCollective::exchange() {
       return;
     case put:
       return put_to_all();  // Its closing fence is a barrier.
+    case halo:
+      exchange_halo();
+      break;
   }
   if (then_barrier_) MPI_Barrier(team_);
+}
+
+void MpiCollective::exchange_halo() {
+  std::array<MPI_Request, 8> requests{};
+  for (int side = 0; side < 4; ++side) {
+    MPI_Irecv(receive_.data + receive_.offsets[side], block_, MPI_BYTE, neighbours_[side], side,
+              team_, &requests[side]);
+  }
+  for (int side = 0; side < 4; ++side) {
+    MPI_Isend(receive_.data + send_.offsets[0], block_, MPI_BYTE, neighbours_[side], 3 - side,
+              team_, &requests[4 + side]);
+  }
+  MPI_Waitall(requests.size(), requests.data(), MPI_STATUSES_IGNORE);
 }
 
 void MpiCollective::put_to_all() {

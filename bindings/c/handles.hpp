@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "landfall/job.hpp"
+#include "landfall/landfall.hpp"
 #include "status.hpp"
 
 namespace landfall::c {
@@ -62,6 +62,16 @@ struct lf_plan {
   landfall::Plan plan;
 };
 
+struct lf_decomposition {
+  lf_job* owner;
+  landfall::Decomposition decomposition;
+};
+
+struct lf_halo {
+  lf_job* owner;
+  landfall::HaloPlan halo;
+};
+
 struct lf_job {
   lf_job() = default;
   explicit lf_job(std::unique_ptr<landfall::Bootstrap> bootstrap) : job(std::move(bootstrap)) {}
@@ -71,6 +81,8 @@ struct lf_job {
   landfall::c::Registry<landfall::Allocation> allocations;
   landfall::c::Registry<lf_team> teams;
   landfall::c::Registry<lf_plan> plans;
+  landfall::c::Registry<lf_decomposition> decompositions;
+  landfall::c::Registry<lf_halo> halos;
 };
 
 namespace landfall::c {
@@ -79,5 +91,9 @@ inline Job& unwrap(lf_job* job) { return required(job, "job").job; }
 inline const Job& unwrap(const lf_job* job) { return required(job, "job").job; }
 inline const Team& unwrap(const lf_team* team) { return required(team, "team").team; }
 inline Plan& unwrap(lf_plan* plan) { return required(plan, "plan").plan; }
+inline const Decomposition& unwrap(const lf_decomposition* grid) {
+  return required(grid, "grid").decomposition;
+}
+inline HaloPlan& unwrap(lf_halo* halo) { return required(halo, "halo").halo; }
 
 }  // namespace landfall::c

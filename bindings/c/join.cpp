@@ -51,6 +51,7 @@ lf_status lf_leave(lf_job* job) {
   const std::unique_ptr<lf_job> owned(job);
   return guarded([&] {
     required(job, "job").plans.clear();
+    job->halos.clear();
     job->job.leave();
   });
 }

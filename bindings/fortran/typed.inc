@@ -7,6 +7,7 @@ use landfall2_status
 use landfall2_job
 use landfall2_memory
 use landfall2_exchange
+use landfall2_grids, only: lf_grid_array, grid_array_of, lf_halo, lf_halo_run
 use landfall3_checkpoint, only: lf_array, array_of
 implicit none
 private
@@ -23,6 +24,13 @@ end interface
 public :: lf_put, lf_put_signal, lf_get, lf_start_put, lf_start_put_signal, lf_start_get
 public :: lf_alltoall, lf_alltoallv, lf_allgather, lf_allgatherv, lf_scatter, lf_scatterv
 public :: lf_gather, lf_gatherv, lf_plan_alltoall, lf_plan_alltoallv, lf_plan_allgather
+public :: lf_grid_array, lf_halo_run
+interface lf_grid_array
+  module procedure describe_on_grid
+end interface
+interface lf_halo_run
+  module procedure run_halo
+end interface
 interface lf_alltoall
   module procedure run_alltoall
 end interface
@@ -149,6 +157,7 @@ end subroutine
 
 #if defined(SCALAR) || defined(BYTES)
 #include "collectives.inc"
+#include "grids.inc"
 #include "one_sided.inc"
 #endif
 #ifdef SCALAR

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <initializer_list>
 #include <memory>
 #include <span>
 
@@ -113,5 +114,56 @@ GridArray grid_array(R&& elements, const GridStorage& storage = {}) {
 /// others.
 LANDFALL_API Plan plan_transpose(const Decomposition& from, const GridArray& source,
                                  const Decomposition& to, const GridArray& destination);
+
+/// Which cells of the margins a halo fills. One number stands for all dimensions.
+struct HaloOptions {
+  Indices widths = {};        ///< So many before the box, and after it. Required.
+  Indices widths_after = {};  ///< Where those differ.
+  Indices periodic = {};      ///< Whether a dimension wraps around. Empty: none does.
+  bool corners = true;        ///< Without them, only cells that face the box.
+};
+
+/// Fills the margins of some arrays from the ranks that hold those cells, again and again.
+///
+/// A step waits only for those neighbours, and takes no vote. So it may succeed here and fail
+/// elsewhere, and ranks agree on a fault only from the team's next collective.
+class LANDFALL_API HaloPlan {
+ public:
+  class State;
+
+  /// Collective over the grid's team. Each array holds this rank's box.
+  HaloPlan(const Decomposition& grid, std::span<const GridArray> arrays,
+           const HaloOptions& options);
+  HaloPlan(const Decomposition& grid, std::initializer_list<GridArray> arrays,
+           const HaloOptions& options)
+      : HaloPlan(grid, std::span(arrays), options) {}
+  HaloPlan(HaloPlan&& other) noexcept;
+  HaloPlan& operator=(HaloPlan&& other) noexcept;
+  /// Waits for a started step, and takes back a release(). Not collective.
+  ~HaloPlan();
+
+  /// Later steps work on these arrays, which are stored as the first ones were. Not collective.
+  template <LentElements... R>
+  void use(R&&... arrays) {
+    use_bytes(std::array<std::span<std::byte>, sizeof...(R)>{
+        std::as_writable_bytes(std::span(arrays))...});
+  }
+  void use_bytes(std::span<const std::span<std::byte>> arrays);
+
+  /// start() and wait().
+  void run();
+  /// Gives up the margins for the next step, so that cells may land before start(). Optional.
+  void release();
+  /// Flushes, releases if need be, and copies what the neighbours need. The box may change as soon
+  /// as it returns. The step completes without further calls.
+  void start();
+  /// True once the step is done, exactly as after wait(). Never blocks.
+  bool test();
+  /// Returns when this rank's margins are filled, and at once if no step is started.
+  void wait();
+
+ private:
+  std::unique_ptr<State> state_;
+};
 
 }  // namespace landfall

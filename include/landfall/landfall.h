@@ -17,6 +17,8 @@ extern "C" {
 typedef struct lf_job lf_job;
 typedef struct lf_team lf_team;
 typedef struct lf_plan lf_plan;
+typedef struct lf_decomposition lf_decomposition;
+typedef struct lf_halo lf_halo;
 
 /* ---- Errors ---- */
 
@@ -303,6 +305,66 @@ LANDFALL_API lf_status lf_plan_test(lf_plan* plan, bool* done);
 LANDFALL_API lf_status lf_plan_wait(lf_plan* plan);
 /** Waits for a started step. Null is allowed. */
 LANDFALL_API lf_status lf_plan_free(lf_plan* plan);
+
+/* ---- Grids. Each list has an entry for each dimension, of which the last runs fastest. Cells
+ * count from 0. ---- */
+
+enum { LF_MAX_DIMENSIONS = 4 };
+
+/** Collective. Each member gives its own box, which is empty if a count is 0. If shapes differ or
+ * boxes overlap, all get LF_MISMATCH. */
+LANDFALL_API lf_status lf_decompose(lf_team* team, int dimensions, const int64_t* shape,
+                                    const int64_t* first, const int64_t* count,
+                                    lf_decomposition** grid);
+/** Not collective. The product of `parts` is the team's size. For a 0, or for null, it chooses. */
+LANDFALL_API lf_status lf_decompose_evenly(lf_team* team, int dimensions, const int64_t* shape,
+                                           const int64_t* parts, lf_decomposition** grid);
+LANDFALL_API lf_status lf_decomposition_box(const lf_decomposition* grid, int member,
+                                            int64_t* first, int64_t* count);
+/** Its plans and halos live on. Null is allowed. */
+LANDFALL_API void lf_decomposition_free(lf_decomposition* grid);
+
+/** An array that holds its rank's box, and has exactly the `bytes` for that. Any memory. */
+typedef struct lf_grid_array {
+  void* data;
+  size_t bytes;
+  size_t element_bytes;
+  const char* tag;                    /**< As in an lf_exchange, but all members give the same. */
+  int64_t margins[LF_MAX_DIMENSIONS]; /**< Cells before the box, and after it. */
+  const int64_t* margins_after;       /**< Where those differ, or null. */
+  int64_t layers;       /**< It holds so many such boxes, one after the other. 0 means 1. */
+  const int64_t* order; /**< The dimensions from the slowest in memory to the fastest, or null. */
+} lf_grid_array;
+
+/** Collective. Each step copies the cells that both decompositions cover. */
+LANDFALL_API lf_status lf_plan_transpose(const lf_decomposition* from, const lf_grid_array* source,
+                                         const lf_decomposition* to,
+                                         const lf_grid_array* destination, lf_plan** plan);
+
+typedef struct lf_halo_options {
+  int64_t widths[LF_MAX_DIMENSIONS]; /**< The cells to fill before the box, and after it. */
+  const int64_t* widths_after;       /**< Where those differ, or null. */
+  bool periodic[LF_MAX_DIMENSIONS];
+  bool without_corners;
+} lf_halo_options;
+
+/** Collective. Each step fills the arrays' margins, and waits only for the ranks that hold those
+ * cells. Ranks agree on a fault only from the team's next collective. */
+LANDFALL_API lf_status lf_plan_halo(const lf_decomposition* grid, const lf_grid_array* arrays,
+                                    size_t count, const lf_halo_options* options, lf_halo** halo);
+/** Later steps work on these arrays, which are stored as the first ones were. Not collective. */
+LANDFALL_API lf_status lf_halo_use(lf_halo* halo, const lf_array* arrays, size_t count);
+/** lf_halo_start and lf_halo_wait. */
+LANDFALL_API lf_status lf_halo_run(lf_halo* halo);
+/** Gives up the margins for the next step. Optional. */
+LANDFALL_API lf_status lf_halo_release(lf_halo* halo);
+/** The box may change as soon as it returns. The margins are the library's until the step is done.
+ */
+LANDFALL_API lf_status lf_halo_start(lf_halo* halo);
+LANDFALL_API lf_status lf_halo_test(lf_halo* halo, bool* done);
+LANDFALL_API lf_status lf_halo_wait(lf_halo* halo);
+/** Waits for a started step, and frees the halo even if that fails. Null is allowed. */
+LANDFALL_API lf_status lf_halo_free(lf_halo* halo);
 
 /* ---- One-sided calls. They name a place on the target, a world rank, by the address of the same
  * place in the caller's own symmetric memory. ---- */

@@ -120,6 +120,7 @@ class LANDFALL_API Team {
   }
 
  private:
+  friend class HaloPlan;
   friend class Job;
   friend struct mpi::Series;
 

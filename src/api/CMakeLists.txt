@@ -1,8 +1,7 @@
 add_library(landfall SHARED allocation.cpp allreduce.cpp compound_call.cpp
                             deadlock_detector.cpp request.cpp job.cpp mpi_progress.cpp
                             exposure.cpp one_sided.cpp output.cpp plan.cpp split.cpp team.cpp team_state.cpp)
-target_sources(landfall PRIVATE agreement.cpp decomposition.cpp transpose.cpp)
-target_link_libraries(landfall PRIVATE landfall_grid)
+target_sources(landfall PRIVATE agreement.cpp decomposition.cpp halo.cpp transpose.cpp)
 add_library(Landfall::landfall ALIAS landfall)
 target_include_directories(landfall PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)

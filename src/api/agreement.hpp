@@ -9,7 +9,7 @@ namespace landfall {
 /// An argument that all members must give alike, as a hash.
 struct CommonArgument {
   const char* name;
-  std::uint64_t hash;
+  std::optional<std::uint64_t> hash;  ///< None from a member to which it does not matter.
 };
 
 /// Collective. Throws Code::mismatch on all members, naming the first argument that differs.

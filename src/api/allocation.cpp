@@ -93,7 +93,8 @@ Extent unused_extent(Session& session, Bytes bytes, const char* action) {
   // The program need not wait for a started transfer, so this does.
   call.await(
       [&] { return session.is_over() || call.one_sided().is_done_with(reserved, bytes.data()); });
-  const bool in_use = call.steps().needs(extent_of({bytes.data(), reserved.bytes}));
+  const Extent addresses = extent_of({bytes.data(), reserved.bytes});
+  const bool in_use = call.steps().needs(addresses) || call.halos().uses(addresses);
   if (!in_use || session.is_over()) return reserved;
   throw Error(Code::invalid_argument,
               fmt::format("a buffer was {} while a released or started plan uses it", action));

@@ -103,7 +103,8 @@ DeadlockDetector::Kind DeadlockDetector::own_state(Session::Call& call, Snapshot
                         last.parked == parked_before && last.deeds == deeds_before;
   // A rank that stands still gets no further with its unwinding, so its farewells need not wait.
   const bool is_busy = is_held || !call.one_sided().is_all_flushed() ||
-                       call.steps().moves_blocks() || (is_still && call.steps().hasten());
+                       call.steps().moves_blocks() || call.halos().moves_blocks() ||
+                       (is_still && call.steps().hasten());
   last.waits_changed = is_busy;
   if (!is_still || is_busy) return Kind::none;
   const auto waits_for = [&](Kind kind) {

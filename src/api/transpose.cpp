@@ -62,7 +62,10 @@ Plan plan_transpose(const Decomposition& from, const GridArray& source, const De
     reject(fmt::format("`from` has a shape of {}, but `to` has {}", describe(from.shape()),
                        describe(to.shape())));
   }
-  if (hash_of_cells(source) != hash_of_cells(destination))
+  const bool sends = from.box().cells() != 0;
+  const bool receives = to.box().cells() != 0;
+  const GridArray& model = sends ? source : destination;
+  if (receives && hash_of_cells(model) != hash_of_cells(destination))
     reject("`source` and `destination` differ in their type or their layers");
   const StoredBox sent(from.box(), source, "transpose: `source`");
   const StoredBox received(to.box(), destination, "transpose: `destination`");
@@ -72,7 +75,8 @@ Plan plan_transpose(const Decomposition& from, const GridArray& source, const De
   agree_on(team, "transpose",
            {{"`from`", fingerprint(from.shape(), from.boxes())},
             {"`to`", fingerprint(to.shape(), to.boxes())},
-            {"the type or the layers of their arrays", hash_of_cells(source)}});
+            {"the type or the layers of their arrays",
+             sends || receives ? std::optional(hash_of_cells(model)) : std::nullopt}});
 
   const std::vector<int> members = linked_ranks(from.boxes(), to.boxes(), team.rank());
   const BoxLayout send(sent, from.box(), to.boxes(), members);
@@ -80,7 +84,7 @@ Plan plan_transpose(const Decomposition& from, const GridArray& source, const De
   constexpr std::uint64_t kTag = hash_text("transpose");
   return team.subset(members, kTag)
       .plan({Pattern::alltoallv, sent.bytes(), received.bytes(), 0, send.layout(), receive.layout(),
-             source.element_bytes, source.tag});
+             model.element_bytes, model.tag});
 }
 
 }  // namespace landfall

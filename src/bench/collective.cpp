@@ -37,15 +37,24 @@ Collective::Collective(Job& job, const BenchOptions& options, const Workload& wo
                  workload),
       operation_(options.operation),
       no_copy_(options.no_copy),
+      is_planned_(options.plan),
       team_(options.teams == 1 ? job.world()
                                : job.world().split(workload.team(), job.rank()).value()),
       exchange_(describe(operation_, workload, JobSubject::buffers())) {
-  if (options.plan) plan_ = team_.plan(exchange_);
+  if (operation_ == BenchOperation::halo) {
+    const Indices shape{team_.size() / workload.columns(), workload.columns()};
+    const GridArray array{JobSubject::buffers().receive, options.block_bytes, {}, {.margins = 1}};
+    halo_ = HaloPlan(Decomposition::even(team_, shape, shape), {array},
+                     {.widths = 1, .periodic = true, .corners = false});
+  }
+  if (options.plan && !halo_) plan_ = team_.plan(exchange_);
 }
 
 void Collective::exchange() {
   if (plan_) {
     run_plan(*plan_);
+  } else if (halo_) {
+    is_planned_ ? run_plan(*halo_) : halo_->run();
   } else if (operation_ == BenchOperation::barrier) {
     team_.barrier();
   } else if (operation_ == BenchOperation::put) {
@@ -65,7 +74,8 @@ void Collective::put_to_all() {
   barrier();
 }
 
-void Collective::run_plan(Plan& plan) const {
+template <class AnyPlan>
+void Collective::run_plan(AnyPlan& plan) const {
   plan.start();
   const Time end = clock_now() + compute_;
   while (clock_now() < end) {

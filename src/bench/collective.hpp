@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "bench/job_subject.hpp"
+#include "landfall/grid.hpp"
 
 namespace landfall::bench {
 
@@ -27,13 +28,16 @@ class Collective : public JobSubject {
  private:
   Duration engine_time() const;
   void put_to_all();
-  void run_plan(Plan& plan) const;
+  template <class AnyPlan>
+  void run_plan(AnyPlan& plan) const;
 
   BenchOperation operation_;
   bool no_copy_;
+  bool is_planned_;
   Team team_;
   Exchange exchange_;
   std::optional<Plan> plan_;
+  std::optional<HaloPlan> halo_;
   Duration compute_{};
   std::array<std::uint64_t, 3> phase_nanoseconds_{};
   std::uint64_t timed_steps_ = 0;

@@ -36,7 +36,7 @@ int measure(Job& job, const BenchOptions& options) {
   if (const double bytes = result["bytes_per_step"]; bytes != 0)
     result["cpu_s_per_gb"] = rounded(cpu_per_step / bytes * 1e9);
   result.update(traffic_totals(job));
-  if (options.operation != BenchOperation::put) result.update(collective.phase_times());
+  if (options.operation < BenchOperation::put) result.update(collective.phase_times());
   result["max_control_messages"] = max_control_messages(job, [&] { collective.exchange(); });
 
   if (job.rank() == 0) print(result, options.json);

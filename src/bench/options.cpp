@@ -18,9 +18,9 @@ namespace {
 
 using enum BenchOperation;
 
-constexpr std::array<std::string_view, 12> kNames = {
-    "alltoall", "alltoallv", "allgather", "allgatherv", "scatter", "scatterv",
-    "gather",   "gatherv",   "broadcast", "allreduce",  "barrier", "put"};
+constexpr std::array<std::string_view, 13> kNames = {
+    "alltoall", "alltoallv", "allgather", "allgatherv", "scatter", "scatterv", "gather",
+    "gatherv",  "broadcast", "allreduce", "barrier",    "put",     "halo"};
 constexpr std::array<std::string_view, 3> kMemories = {"private", "symmetric", "malloc"};
 constexpr std::uint64_t kLargestBlock = std::uint64_t{1} << 40;
 constexpr int kMostSteps = 10'000'000;
@@ -61,6 +61,7 @@ void check(const BenchOptions& options) {
   require(operation != put || options.memory != BenchMemory::ordinary, "--memory",
           "put needs symmetric memory");
   require(operation != put || options.teams == 1, "--teams", "put has no teams");
+  require(operation != halo || options.block_bytes != 0, "--block", "a halo needs at least a byte");
   require(!options.no_copy || operation == put, "--no-copy", "needs put");
   require(!options.plan || (operation != allreduce && operation != barrier && operation != put),
           "--plan", fmt::format("{} has no plan", to_string(operation)));
@@ -172,6 +173,8 @@ std::uint64_t buffers_needed(const BenchOptions& options, int ranks) {
     case scatter:
     case gather:
       return (members + 1) * options.block_bytes;
+    case halo:
+      return 9 * options.block_bytes;
     case barrier:
       return 0;
     default:

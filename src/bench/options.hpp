@@ -27,6 +27,7 @@ enum class BenchOperation : std::uint8_t {
   allreduce,
   barrier,
   put,
+  halo,
 };
 
 /// Where the buffers lie: in allocate_private's memory, in the symmetric heap, or in malloc's.

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <cstdio>
 #include <ctime>
+#include <numeric>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -69,7 +70,8 @@ Result run_steps(const BenchOptions& options, const Workload& workload, Subject&
   std::array mean_ms = {ms_since(loop_start) / options.steps};
   subject.max_over_ranks(times);
   std::ranges::sort(times);
-  std::array totals = {wrong_blocks, workload.receive().bytes};
+  const std::vector<std::uint64_t>& received = workload.receive().counts;
+  std::array totals = {wrong_blocks, std::reduce(received.begin(), received.end())};
   subject.sum_over_ranks(totals);
   Result result = {{"operation", to_string(options.operation)},
                    {"ranks", subject.ranks()},

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "base/hash.hpp"
 #include "bench/stamp.hpp"
@@ -120,13 +121,34 @@ Workload::Workload(const BenchOptions& options, int rank, int ranks)
     case allreduce:
       pairs.append(receive_, kRoot, kEveryone);
       break;
+    case halo:
+      for (int side = 0; side < 4; ++side) {
+        receive_.bytes += options.block_bytes;
+        pairs.append(receive_, neighbour(side), kEveryone);
+      }
+      receive_.bytes += options.block_bytes;
+      pairs.append(send_, member_, kEveryone);
+      send_.offsets[0] = 4 * std::exchange(send_.bytes, 0);
+      break;
     case barrier:
       break;
   }
 }
 
+int Workload::columns() const {
+  int columns = static_cast<int>(std::sqrt(members_));
+  while (members_ % columns != 0) --columns;
+  return columns;
+}
+
+int Workload::neighbour(int side) const {
+  const int width = columns();
+  if (side == 0 || side == 3) return (member_ + (side == 0 ? members_ - width : width)) % members_;
+  return member_ - member_ % width + (member_ + (side == 1 ? width - 1 : 1)) % width;
+}
+
 void Workload::fill(Buffers buffers, std::uint64_t step) const {
-  stamp_blocks(send_, buffers.send, step);
+  stamp_blocks(send_, operation_ == halo ? buffers.receive : buffers.send, step);
   if (operation_ == broadcast && member_ == kRoot) stamp_blocks(receive_, buffers.receive, step);
   if (operation_ == allreduce) {
     const auto values = as_doubles(buffers.receive);

@@ -32,6 +32,11 @@ class Workload {
 
   int rank() const { return rank_; }
   int team() const { return team_; }
+  /// A halo's ranks form a periodic grid with so many columns. Each has an array of 3 x 3 blocks in
+  /// `receive`, and sends the middle one to the four ranks beside it.
+  int columns() const;
+  /// The member whose block lies at receive().offsets[side].
+  int neighbour(int side) const;
   const Side& send() const { return send_; }
   const Side& receive() const { return receive_; }
 

@@ -1,6 +1,6 @@
 # A rank's protocol, which the simulator runs too.
 add_library(landfall_progress STATIC progress.cpp)
-target_link_libraries(landfall_progress PUBLIC landfall_collective landfall_failure landfall_rma)
+target_link_libraries(landfall_progress PUBLIC landfall_failure landfall_grid landfall_rma)
 
 add_library(landfall_runtime STATIC attachment.cpp topology.cpp progress_thread.cpp engine_start.cpp memory.cpp
                                     rank_driver.cpp refusals.cpp session.cpp timeline.cpp timeline_file.cpp)

@@ -47,8 +47,8 @@ Progress::Progress(const Node& node, int local, NodeMemory& memory, Config confi
                  [this](int peer, Bytes message) { return steps_.receive(peer, message); },
                  [this](int peer, Bytes message) { return steps_.stake_of(peer, message); }}),
       steps_({node, local, memory, endpoint_, orders_, config_.streaming_bytes,
-              [this](std::uint64_t mark) { return one_sided_.is_all_flushed(mark); },
-              config_.log}) {}
+              [this](std::uint64_t mark) { return one_sided_.is_all_flushed(mark); }, config_.log}),
+      halos_({node, local, memory, endpoint_}) {}
 
 bool Progress::begin(Time now) {
   now_ = now;
@@ -61,10 +61,11 @@ bool Progress::begin(Time now) {
     return false;
   }
   const bool is_due = has_unread_ || now >= std::min(next_tending_, endpoint_.deadline());
-  if (!is_due && !steps_.is_active() && !orders_.has_backlog()) return false;
-  reads_socket_ = is_due || steps_.needs_socket();
+  if (!is_due && !has_work()) return false;
+  reads_socket_ = is_due || awaits_datagrams();
   endpoint_.begin(now);
   steps_.prepare(now);
+  halos_.prepare();
   return true;
 }
 
@@ -84,6 +85,7 @@ bool Progress::advance() {
 void Progress::tend() {
   next_tending_ = now_ + kTendingPeriod;
   steps_.tend(now_);
+  halos_.tend();
   show_open_steps(steps_, now_, queues_.activity);
   PathSilence silence;
   if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})
@@ -100,7 +102,8 @@ std::span<const Outgoing> Progress::pending() {
 
 bool Progress::finish() {
   endpoint_.egress().clear();
-  return steps_.copy();
+  const bool has_copied = steps_.copy();
+  return halos_.finish() || has_copied;
 }
 
 Time Progress::deadline() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "collective/steps.hpp"
+#include "grid/halos.hpp"
 #include "rma/one_sided.hpp"
 #include "transport/udp/udp_endpoint.hpp"
 
@@ -22,6 +23,7 @@ class Progress {
 
   OneSided& one_sided() { return one_sided_; }
   Steps& steps() { return steps_; }
+  Halos& halos() { return halos_; }
 
   /// One pass. True if it found work, so that another should follow at once. Otherwise the rank may
   /// sleep until deadline(), its bell or, if needs_socket(), a datagram.
@@ -49,10 +51,8 @@ class Progress {
   /// Copies within the node, while what was just sent is on its way.
   bool finish();
 
-  bool is_active() const {
-    return (steps_.is_active() || orders_.has_backlog()) && !node_.has_halted();
-  }
-  bool needs_socket() const { return steps_.needs_socket() && !node_.has_halted(); }
+  bool is_active() const { return has_work() && !node_.has_halted(); }
+  bool needs_socket() const { return awaits_datagrams() && !node_.has_halted(); }
   /// Whether even a rank in no step should wake for a datagram, since a peer may lack its vote.
   bool awaits_answer() const { return endpoint_.awaits_answer() && !node_.has_halted(); }
   /// The next pass reads the socket, whether or not anything is due.
@@ -63,13 +63,18 @@ class Progress {
   Time deadline() const;
   /// For a rank in no step: the same, but without acknowledging votes and asking after its own.
   Time urgent_deadline() {
-    return endpoint_.has_regions() ? deadline() : endpoint_.egress().deadline();
+    return endpoint_.open_regions() > halos_.open_regions() ? deadline()
+                                                            : endpoint_.egress().deadline();
   }
 
  private:
   /// Each takes up to four trains. A rank alternates reading and sending.
   static constexpr int kMostReads = 2;
 
+  bool has_work() const {
+    return steps_.is_active() || halos_.is_active() || orders_.has_backlog();
+  }
+  bool awaits_datagrams() const { return steps_.needs_socket() || halos_.needs_socket(); }
   void tend();
 
   const Node& node_;
@@ -79,6 +84,7 @@ class Progress {
   OrderWriter orders_;
   UdpEndpoint endpoint_;
   Steps steps_;
+  Halos halos_;
   Time now_;
   Time next_tending_;
   bool has_halted_ = false;

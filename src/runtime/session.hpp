@@ -45,6 +45,7 @@ class Session {
 
     OneSided& one_sided() const { return session_.driver_.progress().one_sided(); }
     Steps& steps() const { return session_.driver_.progress().steps(); }
+    Halos& halos() const { return session_.driver_.progress().halos(); }
     Timeline& timeline() const { return session_.timeline_; }
     ActivityLog& activity() const { return session_.activity_; }
     StepReport& last_step() const { return session_.last_step_; }

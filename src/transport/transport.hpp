@@ -108,6 +108,12 @@ struct Block {
 /// How a step has ended. A commit shows that all its blocks have landed, everywhere.
 enum class Closing : std::uint8_t { commit, cancel };
 
+/// What a source can tell of the blocks that it has written to a region.
+struct BlocksOut {
+  bool unsent = false;
+  bool on_their_way = false;  ///< Not known to have arrived, though they need wait for no open().
+};
+
 /// When the link that a message takes must be alive.
 enum class LinkNeed : std::uint8_t { always, at_standstill };
 
@@ -122,6 +128,8 @@ class Transport : public HeapTransport {
   virtual void write(RegionId id, const Block& block) = 0;
   /// Nothing more lands for `target`, and no block of `id` is read again.
   virtual void close(RegionId id, int target, Closing closing) = 0;
+  /// For a region that is open here.
+  virtual BlocksOut blocks_out(RegionId id) const = 0;
 
   /// A small message, delivered exactly once.
   virtual void send(int peer, Bytes message, LinkNeed need) = 0;

@@ -35,9 +35,10 @@ def campaign(script, *arguments):
 class Programs(unittest.TestCase):
     def test_operations(self):
         blocks = {"alltoall": 36, "allgather": 36, "put": 36, "scatter": 6, "gather": 6,
-                  "broadcast": 6, "barrier": 0}
+                  "broadcast": 6, "barrier": 0, "halo": 24}
         others = ["alltoallv --skew", "alltoallv --density 30%", "allgatherv --skew", "scatterv",
-                  "gatherv --skew", "alltoallv --plan", "broadcast --plan", "put --no-copy"]
+                  "gatherv --skew", "alltoallv --plan", "broadcast --plan", "put --no-copy",
+                  "halo --plan --memory malloc"]
         for operation in [*blocks, *others]:
             with self.subTest(operation):
                 result = bench(f"{operation} --nodes 3 --ranks-per-node 3,1,2 --block 8193"

@@ -22,8 +22,8 @@ function(add_mpirun_test name program)
   set_tests_properties(${name} PROPERTIES TIMEOUT 120 PROCESSORS 2 LABELS no-sanitizer)
 endfunction()
 
-add_binding_program(c_api_test landfall main.c collectives.c one_sided.c errors.c)
-foreach(case arrays
+add_binding_program(c_api_test landfall main.c collectives.c one_sided.c errors.c grids.c)
+foreach(case arrays grids
              identity even_collectives uneven_collectives allreduce plans teams put_and_get atomics
              misuse mismatch abort insight bad_bootstrap error_at_exit root_only_arrays)
   add_binding_test(c.${case} c_api_test ${case})

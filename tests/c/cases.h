@@ -19,6 +19,7 @@ void test_uneven_collectives(lf_job* job);
 void test_arrays(lf_job* job);
 void test_allreduce(lf_job* job);
 void test_plans(lf_job* job);
+void test_grids(lf_job* job);
 void test_teams(lf_job* job);
 void test_insight(lf_job* job);
 void test_put_and_get(lf_job* job);

@@ -16,6 +16,7 @@ static const struct {
     {"uneven_collectives", test_uneven_collectives, LF_OK},
     {"allreduce", test_allreduce, LF_OK},
     {"plans", test_plans, LF_OK},
+    {"grids", test_grids, LF_OK},
     {"teams", test_teams, LF_OK},
     {"insight", test_insight, LF_OK},
     {"put_and_get", test_put_and_get, LF_OK},

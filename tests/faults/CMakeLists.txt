@@ -7,7 +7,7 @@ target_link_libraries(workload_base PUBLIC landfall CLI11::CLI11 fmt::fmt
 
 add_executable(fault-workload
   workload/allreduce.cpp workload/buffers.cpp workload/collectives.cpp workload/main.cpp
-  workload/mix.cpp workload/one_sided.cpp workload/plans.cpp workload/rank.cpp
+  workload/halos.cpp workload/mix.cpp workload/one_sided.cpp workload/plans.cpp workload/rank.cpp
   workload/second_thread.cpp workload/side.cpp workload/surround.cpp workload/threads.cpp
   workload/transfer.cpp workload/tripwire.cpp)
 target_link_libraries(fault-workload PRIVATE workload_base)

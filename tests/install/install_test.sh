@@ -126,7 +126,7 @@ test_exports() {
   diff <(sort declared) <(grep '^lf_' exported | sort) || fail "C exports differ from the header"
 
   grep -v '^lf_' exported | sed -E 's/^(typeinfo|typeinfo name|vtable) for //' >cpp
-  local members='(AllgathervBootstrap|Decomposition|Job|Team|Plan|Allocation)::~?(\w+|operator=)[[(]'
+  local members='(AllgathervBootstrap|Decomposition|HaloPlan|Job|Team|Plan|Allocation)::~?(\w+|operator=)[[(]'
   if grep -vE "^landfall::((to_string|detect_bootstrap|plan_transpose|print_failure|detail::(count_in_exit_status|flush_[a-z_]+|is_watched_as_a_pe|note_mpi_finalized|note_preload_leaving|pe_(global_exit|has_any_skipped|is_after_global_exit|note_mpi_finalize|protection_mutex|set_has_skipped)|promise_own_ending)|Error::is_agreed)\(|Error\$|WaitingHook\$|(Allgatherv)?Bootstrap\$|$members)" cpp; then
     fail "these symbols are not part of the API"
   fi

@@ -189,6 +189,12 @@ plant(never_unpacks CAUGHT_AS "P[15]" SUITES entangled EDITS
 
 # Parts that leave before their step is started.
 
+plant(halo_keeps_one_copy CAUGHT_AS "P[17]" SUITES halos EDITS
+      grid/halo_exchange.cpp "step % 2 * half_" "0")
+
+plant(halo_is_freed_before_it_arrives CAUGHT_AS "P[147]" SUITES halos EDITS
+      grid/halo_exchange.cpp "if (moves_blocks() ||" "if (")
+
 plant(sends_more_than_is_ready CAUGHT_AS "P[15]" SUITES ready EDITS
       collective/step.cpp "leaving_ = ready_" "leaving_ = {ready_.done * 2 + 1, ready_.all * 2}")
 

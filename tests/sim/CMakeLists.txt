@@ -5,7 +5,7 @@ add_library(simulator OBJECT campaign.cpp data_path_suites.cpp engine.cpp failur
                              network.cpp hearing.cpp idle_talk.cpp part.cpp rank.cpp rank_letters.cpp rank_passes.cpp rank_steps.cpp rank_touches.cpp
                              scenario.cpp script.cpp step_judge.cpp suites.cpp world.cpp
                              cards.cpp card_suites.cpp)
-target_sources(simulator PRIVATE directed_suites.cpp fabric.cpp fabric_suites.cpp known_bug_suites.cpp)
+target_sources(simulator PRIVATE rank_halos.cpp directed_suites.cpp fabric.cpp fabric_suites.cpp known_bug_suites.cpp)
 target_link_libraries(simulator PUBLIC landfall_lane landfall_progress)
 target_include_directories(simulator INTERFACE .)
 add_library(simulator_main OBJECT main.cpp)
@@ -75,6 +75,7 @@ add_simulation(fabric_cuts 1 100)
 add_simulation(spoilt_rings 1 40)
 add_simulation(calm_fabric 1 60)
 add_simulation(lent_pages 2 200)
+add_simulation(halos 2 100)
 add_simulation(ready 2 240)
 add_simulation(sliced_sums 3 100)
 set_property(TEST sim.sliced_sums.2 sim.sliced_sums.3 APPEND PROPERTY LABELS no-sanitizer)

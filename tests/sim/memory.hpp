@@ -33,7 +33,10 @@ class Memory final : public NodeMemory {
     sizes_[offset] = size;
     return offset;
   }
-  void free_workspace(std::uint64_t offset) override { free_.emplace(sizes_.at(offset), offset); }
+  void free_workspace(std::uint64_t offset) override {
+    if (spoils_freed) std::ranges::fill_n(at({offset, 0}), sizes_.at(offset), std::byte{0xdd});
+    free_.emplace(sizes_.at(offset), offset);
+  }
 
   std::optional<std::uint64_t> locate(Bytes range, const char* /*argument*/) const override {
     if (kind == Kind::ordinary) return std::nullopt;
@@ -57,6 +60,7 @@ class Memory final : public NodeMemory {
   }
 
   Kind kind = Kind::symmetric;
+  bool spoils_freed = false;
   /// As it starts, nothing is lent.
   struct {
     bool has_room = true;

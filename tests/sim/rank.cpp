@@ -42,6 +42,9 @@ Rank::Rank(Stage& stage, const Script& script, Judges& judges, const JobMap& job
   for (const Letter& letter : script.letters) {
     if (letter.source == rank_) buffer_.resize(std::max(buffer_.size(), letter.body_bytes));
   }
+  node_memory_.spoils_freed = !script.halos.empty();
+  for (const std::uint64_t seed : script.halos)
+    halos_.emplace_back(progress_->halos(), seed, rank, judges.halo_places[seed]);
   stage.run_by(library_, stage.now() + stage.draw_lag());
   stage.run_by(caller_, stage.now() + stage.draw_lag());
 }
@@ -60,6 +63,10 @@ void Rank::ring(const Bell& bell) {
     return stage_.run_by(errand_thread_, stage_.now() + stage_.draw_lag());
   if (&bell != &queues_.copy_request.owner_bell) return ring();
   node_memory_.loans().serve(queues_.copy_request, engine_.status().halt);
+}
+
+void Rank::check_halos() const {
+  for (const PlayedHalo& halo : halos_) halo.check_untouched(has_failed_ ? "P4" : "P2");
 }
 
 void Rank::dismantle() { progress_.reset(); }
@@ -135,7 +142,7 @@ void Rank::run_caller() {
 
 void Rank::begin(const Instruction& instruction) {
   attempt_.began = stage_.now();
-  has_posted_ |= instruction.type == Type::touch || instruction.type >= Type::put;
+  has_posted_ |= instruction.type == Type::touch || instruction.type >= Type::release_halo;
   const bool leaves =
       requests_.size() == 1 &&
       script_.calls[requests_.begin()->first].arguments.operation == Operation::leave;
@@ -187,6 +194,19 @@ bool Rank::attempt(const Instruction& instruction) {
       return touch(call, instruction.value);
     case Type::await_end:
       return is_over();
+    case Type::release_halo:
+      halos_[call].release();
+      wake_worker();
+      return true;
+    case Type::start_halo:
+      halos_[call].start();
+      wake_worker();
+      return true;
+    case Type::wait_halo:
+      return halos_[call].conclude();
+    case Type::retire_halo:
+      halos_[call].retire();
+      return true;
     default:
       return attempt_letter(instruction);
   }
@@ -202,6 +222,10 @@ void Rank::fail(const Instruction& instruction) {
   // The send areas are the program's again, whoever may still be about to read them.
   for (const auto& [call, request] : requests_) {
     if (!has_failed_ && request.schedule) judges_.steps.reuse_send_area(call, request.member);
+  }
+  if (!has_failed_) {
+    check_halos();
+    std::ranges::for_each(halos_, &PlayedHalo::freeze);
   }
   has_failed_ = true;
   const NodeStatus& status = engine_.status();

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "engine.hpp"
 #include "failure/watchdog.hpp"
 #include "failure_judge.hpp"
 #include "memory.hpp"
+#include "rank_halos.hpp"
 #include "rma/errand_runner.hpp"
 #include "runtime/progress.hpp"
 #include "step_judge.hpp"
@@ -16,6 +18,7 @@ struct Judges {
   LetterJudge letters;
   StepJudge steps;
   FailureJudge failures;
+  std::map<std::uint64_t, PlayedHalo::Places> halo_places;
 
   Judges(const Stage& stage, const Script& script, const Heaps& heaps)
       : letters(stage.scenario, script, heaps),
@@ -39,6 +42,7 @@ class Rank {
   std::string describe() const;
   /// A lane is reading a block of the step that has this region.
   void check_lane_may_read(RegionId region) const;
+  void check_halos() const;
   /// Destroys the rank's protocol, to see how much that frees.
   void dismantle();
 
@@ -131,6 +135,7 @@ class Rank {
   std::unique_ptr<JobMap> other_job_;
   std::map<int, Membership> other_teams_;
   std::map<int, Request> requests_;  ///< By call.
+  std::deque<PlayedHalo> halos_;
 
   Thread library_{*this, &Rank::run_library};
   ErrandRunner errands_{engine_.node(), job_.places[rank_].local};

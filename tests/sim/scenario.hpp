@@ -149,6 +149,7 @@ struct Scenario {
     late_barrier,
     dropped_plan,
     pencils,
+    halos,
     busy
   };
   Work work = Work::mixed;

@@ -64,6 +64,8 @@ class Writer {
         return drop_plan();
       case Scenario::Work::pencils:
         return transpose_in_columns();
+      case Scenario::Work::halos:
+        return run_halos(round == scenario_.rounds - 1);
       case Scenario::Work::busy:
         return work_beside_chatter(round);
       case Scenario::Work::world_steps:
@@ -123,6 +125,35 @@ class Writer {
         call.dissenter = static_cast<int>(dice_.below(members(call).size()));
       block_on(call);
     }
+  }
+
+  /// Ranks start and await the halos of a step in different orders, and some release early. Each
+  /// round has one blocking call, amid its halos or after them.
+  void run_halos(bool is_last) {
+    constexpr int kHalos = 3;
+    while (script_.halos.size() < kHalos) script_.halos.push_back(dice_.next());
+    const auto each_rank = [&](std::vector<int> halos, Type type) {
+      for (int rank = 0; rank < ranks_; ++rank) {
+        dice_.shuffle(halos);
+        for (const int halo : halos) {
+          maybe_think(rank);
+          emit(rank, type, halo);
+          if (type == Type::wait_halo && dice_.chance(0.3)) emit(rank, Type::release_halo, halo);
+        }
+      }
+    };
+    const int steps = dice_.between(1, 4);
+    const int with_call = dice_.between(0, steps);
+    for (int step = 0; step < steps; ++step) {
+      std::vector<int> halos = {0, 1, 2};
+      dice_.shuffle(halos);
+      halos.resize(dice_.between(1, kHalos));
+      each_rank(halos, Type::start_halo);
+      if (step == with_call) any_blocking_call();
+      each_rank(halos, Type::wait_halo);
+    }
+    if (is_last) each_rank({0, 1, 2}, Type::retire_halo);
+    if (with_call == steps) any_blocking_call();
   }
 
   bool is_entangled() const { return scenario_.work == Scenario::Work::entangled; }

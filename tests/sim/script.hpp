@@ -113,6 +113,11 @@ struct Instruction {
     forget,        ///< Its team or plan is destroyed.
     touch,         ///< `value` says which.
     await_end,
+    // The subject is a halo.
+    release_halo,
+    start_halo,
+    wait_halo,
+    retire_halo,
     // The subject is a letter, and `value` a count of its strokes.
     put,
     put_marker,
@@ -144,6 +149,7 @@ struct Script {
   std::vector<Call> calls;
   std::vector<Letter> letters;
   std::vector<Chatter> chatter;
+  std::vector<std::uint64_t> halos;                ///< The seed of each.
   std::vector<std::vector<Instruction>> programs;  ///< By rank.
 
   std::uint64_t first_area = 0;

@@ -858,6 +858,14 @@ void run_ready(std::uint64_t seed, Dice& dice, const Player& play) {
   });
 }
 
+/// The networks and faults of other suites, with halos between few collectives.
+void run_halos(std::uint64_t seed, Dice& dice, const Player& play) {
+  (seed % 2 == 0 ? run_weather : run_faults)(seed, dice, [&](Scenario scenario) {
+    scenario.work = Scenario::Work::halos;
+    return play(scenario);
+  });
+}
+
 /// Teams of one rank on each node exchange side by side.
 void run_pencils(std::uint64_t seed, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 9);
@@ -1203,6 +1211,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"spoilt_rings", 2000, run_spoilt_rings},
     {"calm_fabric", 2000, run_calm_fabric},
     {"lent_pages", 20'000, run_lent_pages},
+    {"halos", 10'000, run_halos},
     {"ready", 20'000, run_ready},
     {"sliced_sums", 20'000, run_sliced_sums},
     {"pencils", 20'000, run_pencils},

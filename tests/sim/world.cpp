@@ -164,6 +164,7 @@ class World final : Actor {
     judges_.steps.check_agreement(judges_.failures.circles(), "P6");
     judges_.letters.on_end(judges_.failures.is_harmless());
     for (int rank = 0; rank < job_.ranks; ++rank) judges_.steps.check_areas(rank, "P2");
+    std::ranges::for_each(ranks_, &Rank::check_halos);
     judges_.failures.on_end();
     for (int rank = 0; rank < job_.ranks; ++rank) {
       const int node = job_.places[rank].node;

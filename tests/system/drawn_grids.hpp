@@ -41,6 +41,11 @@ class GridDice {
     all.resize(ranks);
     return all;
   }
+  HaloOptions halo(int dimensions) {
+    const Indices widths = indices(dimensions, 0, 3);
+    return {widths, between(0, 1) == 0 ? widths : indices(dimensions, 0, 2),
+            indices(dimensions, 0, 1), between(0, 1) == 0};
+  }
   /// With margins of at least those sizes.
   GridStorage storage(const Indices& before, const Indices& after, std::int64_t layers) {
     GridStorage drawn{before, after, layers};
@@ -66,6 +71,20 @@ inline bool has_cell(const GridBox& box, const Indices& cell) {
 
 inline bool is_held(std::span<const GridBox> boxes, const Indices& cell) {
   return std::ranges::any_of(boxes, [&](const GridBox& box) { return has_cell(box, cell); });
+}
+
+/// The cell whose value a halo leaves in `cell` of the array for `box`, or none.
+inline Indices origin_in_halo(const Indices& shape, std::span<const GridBox> boxes,
+                              const GridBox& box, const HaloOptions& options, Indices cell) {
+  int outside = 0;
+  for (int d = 0; d < shape.size(); ++d) {
+    const std::int64_t before = box.first[d] - cell[d];
+    const std::int64_t after = cell[d] - (box.first[d] + box.count[d] - 1);
+    if (before > options.widths[d] || after > options.widths_after[d]) return {};
+    outside += before > 0 || after > 0 ? 1 : 0;
+    if (options.periodic[d] != 0) cell[d] = (cell[d] % shape[d] + shape[d]) % shape[d];
+  }
+  return (options.corners || outside <= 1) && is_held(boxes, cell) ? cell : Indices();
 }
 
 /// The array of a rank, whose every element knows its cell.

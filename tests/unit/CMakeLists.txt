@@ -10,7 +10,6 @@ target_sources(unit_tests PRIVATE block_queue_test.cpp credit_test.cpp endpoint_
                                   engine_start_test.cpp socket_test.cpp held_lanes_test.cpp)
 target_sources(unit_tests PRIVATE exposed_memory_test.cpp loans_test.cpp process_memory_test.cpp)
 target_sources(unit_tests PRIVATE grid_test.cpp)
-target_link_libraries(unit_tests PRIVATE landfall_grid)
 target_sources(unit_tests PRIVATE engine_loop_test.cpp rings_test.cpp)
 target_sources(unit_tests PRIVATE huge_pages_test.cpp vitals_test.cpp wide_sum_test.cpp)
 target_sources(unit_tests PRIVATE refused_trains_test.cpp home_core_test.cpp)

@@ -55,6 +55,7 @@ class BlockQueue {
   }
   void advance(const Piece& front);
 
+  bool has_unacknowledged() const { return unacknowledged_ != 0; }
   void on_acknowledged(std::uint64_t cost) { unacknowledged_ -= cost; }
   void on_received(std::uint64_t cost) { balance_ += static_cast<std::int64_t>(cost); }
   /// A rank that is late does not read its socket, and must not hold up the blocks for others.

@@ -45,6 +45,15 @@ void StepTraffic::close(int target, Closing closing) {
     --open_now_;
 }
 
+BlocksOut StepTraffic::blocks_out() const {
+  BlocksOut out;
+  for (const Pair* pair : order_) {
+    out.unsent |= pair->queue.cost() != 0;
+    out.on_their_way |= pair->queue.ready_cost() != 0 || pair->queue.has_unacknowledged();
+  }
+  return out;
+}
+
 void StepTraffic::receive(Connection& from, const Datagram& piece) {
   const Kind kind = piece.header.kind;
   if (kind == Kind::put) return receive_block(from, piece);

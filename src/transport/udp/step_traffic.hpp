@@ -14,6 +14,7 @@ class StepTraffic {
   void open(int target, int targets, Region& region);
   void write(Connection& to, const Block& block);
   void close(int target, Closing closing);
+  BlocksOut blocks_out() const;
   /// A block, an ask, a notice or a cancel.
   void receive(Connection& from, const Datagram& piece);
   // The two halves of that for a block, of which a train needs the second only once.

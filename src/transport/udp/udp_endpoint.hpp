@@ -36,6 +36,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   void open(RegionId id, int target, int targets, Region& region) override;
   void write(RegionId id, const Block& block) override;
   void close(RegionId id, int target, Closing closing) override;
+  BlocksOut blocks_out(RegionId id) const override { return steps_.at(id).blocks_out(); }
   void send(int peer, Bytes message, LinkNeed need) override;
   void send(int peer, Bytes message) { send(peer, message, LinkNeed::always); }
 
@@ -68,7 +69,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool awaits_answer() const { return socket_.probing != 0; }
   bool is_lossy() const { return socket_.is_lossy(); }
   bool is_link_bound() const { return socket_.link.window.is_link_bound(); }
-  bool has_regions() const { return open_regions_ != 0; }
+  std::size_t open_regions() const { return open_regions_; }
   /// `node` is the peer here. A wait only for messages that are spent does not count.
   Unanswered longest_wait() const;
   /// Tells the control thread of peers that have long been silent, and of overdue votes.

@@ -1,7 +1,7 @@
 add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90
-                    other_types.f90 main.f90)
+                    other_types.f90 grids.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             boxes intrinsic_types strings bytes plans_on_copies misuse)
+             boxes intrinsic_types strings bytes plans_on_copies misuse halos transposes)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
 
@@ -84,6 +84,11 @@ add_binding_program(fortran_with_mpi "landfall_fortran;MPI::MPI_Fortran"
                     ${examples}/fortran/with_mpi.f90)
 add_binding_test(fortran.example.alltoall fortran_alltoall)
 add_binding_test(fortran.example.step_loop fortran_step_loop 8192 20)
+add_binding_program(fortran_shallow_water landfall_fortran ${examples}/fortran/shallow_water.f90)
+add_test(NAME fortran.example.shallow_water
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/same-on-any-ranks $<TARGET_FILE:landfall_cli>
+                 $<TARGET_FILE:fortran_shallow_water>)
+set_tests_properties(fortran.example.shallow_water PROPERTIES TIMEOUT 120 PROCESSORS 2)
 add_mpirun_test(fortran.example.with_mpi fortran_with_mpi)
 
 add_binding_program(fortran_left_out "landfall_fortran;MPI::MPI_Fortran" left_out.f90)

@@ -2,6 +2,7 @@
 program fortran_api_test
   use test_support
   use test_collectives
+  use test_grids
   use test_memory
   use test_other_types
   implicit none
@@ -34,6 +35,10 @@ program fortran_api_test
       call plans_in_slabs()
     case ("plans_on_copies")
       call plans_in_procedures()
+    case ("halos")
+      call halos()
+    case ("transposes")
+      call transposes()
     case ("teams")
       call teams()
     case ("one_sided")

@@ -7,11 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from driver import cards, fatal, harmless, lanes, midway, overlapping, restarts, slow_port
+from driver import cards, fatal, halos, harmless, lanes, midway, overlapping, restarts, slow_port
 
 SCENARIOS = fatal.SCENARIOS | harmless.SCENARIOS | midway.SCENARIOS | overlapping.SCENARIOS
 SCENARIOS |= restarts.SCENARIOS | lanes.SCENARIOS | slow_port.SCENARIOS | overlapping.MUTE_THEN_CUT
-SCENARIOS |= midway.LENDING | cards.SCENARIOS | midway.STREAMING
+SCENARIOS |= midway.LENDING | cards.SCENARIOS | midway.STREAMING | halos.SCENARIOS
 # CTest and a campaign leave out those that need 64 nodes or idle cores, unless they are named.
 ALL = SCENARIOS | slow_port.ON_64_NODES | overlapping.ON_IDLE_CORES
 # Run again at full size. Their seeds pick three different nodes in turn.

@@ -23,12 +23,13 @@ void describe(CLI::App& app, Options& options) {
                  "far: flushes beside a distant last node; jobs: create, barrier, destroy; "
                  "plans: create, release on some ranks, destroy; "
                  "bulk: the calls that move blocks; "
+                 "halos: halos, with few collectives; "
                  "ready: plans whose blocks are marked ready in slabs; "
                  "surround: one-sided calls on the buffers of steps; "
                  "threads: 150 threads in collectives at once; "
                  "withdraw: some ranks start a plan that the others destroy")
       ->check(CLI::IsMember({"all", "alltoall", "gather", "barrier", "far", "jobs", "plans", "bulk",
-                             "ready", "surround", "threads", "withdraw"}));
+                             "halos", "ready", "surround", "threads", "withdraw"}));
   app.add_option("--seed", options.seed, "Chooses the calls, sizes and contents");
   app.add_option("--block", options.block, "The largest block. 0: 256 KiB divided by the ranks")
       ->transform(size);

@@ -57,6 +57,15 @@ std::vector<Mix::Round> Mix::make_deck() {
     deck.emplace_back([this](Draw& shared) { collectives_.withdraw_plan(shared, true); });
     return deck;
   }
+  if (options_->mix == "halos") {
+    Halos& halos = halos_.emplace(rank_, Draw(options_->seed));
+    std::vector<Round> deck(20, [&](Draw& shared) { halos.run(shared, [] {}); });
+    deck.emplace_back([&](Draw& shared) {
+      halos.run(shared, [&] { collectives_.run_any(Shape::any_pattern(shared), shared); });
+    });
+    deck.emplace_back([&](Draw& shared) { halos.replace(shared); });
+    return deck;
+  }
   if (options_->mix == "far") {
     return {[this](Draw&) { one_sided_.run_beside_far_target(false); },
             [this](Draw&) { one_sided_.run_beside_far_target(true); }};
@@ -158,6 +167,7 @@ void Mix::make_later_calls() {
   attempt("allocate", [&] { job.allocate<char>(1); });
   attempt("start", [&] { plans_.any().start(); });
   attempt("wait", [&] { plans_.any().wait(); });  // For the step that did not start.
+  if (halos_) attempt("start_halo", [&] { halos_->any().start(); });
   attempt("put", [&] { job.put(word, value, target); });
   attempt("fence", [&] { job.fence(target); });
   attempt("flush", [&] { job.flush(target); });

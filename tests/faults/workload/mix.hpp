@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "collectives.hpp"
+#include "halos.hpp"
 #include "one_sided.hpp"
 #include "plans.hpp"
 #include "second_thread.hpp"
@@ -43,6 +44,7 @@ class Mix {
   OneSided one_sided_;
   SecondThread second_thread_;
   std::optional<Threads> threads_;
+  std::optional<Halos> halos_;
   Plans plans_;
 };
 

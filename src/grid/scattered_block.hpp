@@ -1,0 +1,31 @@
+#pragma once
+
+#include "collective/packing.hpp"
+
+namespace landfall {
+
+/// A block whose bytes lie in sections of several arrays.
+class ScatteredBlock {
+ public:
+  using Arrays = std::span<const std::span<std::byte>>;
+
+  /// Appends a section of the array that has this place in the list.
+  void add(std::size_t array, Section section, std::uint64_t element_bytes);
+
+  std::uint64_t bytes() const { return parts_.empty() ? 0 : parts_.back().end; }
+  /// `packed` has room for bytes().
+  void pack(Arrays arrays, std::byte* packed) const;
+  /// Takes the block's bytes from `offset` on, and ignores any beyond its end.
+  void unpack(Bytes packed, std::uint64_t offset, Arrays arrays) const;
+
+ private:
+  struct Part {
+    std::size_t array;
+    Packing packing;
+    std::uint64_t end;  ///< In the block.
+  };
+
+  std::vector<Part> parts_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,193 @@
+#include "drawn_grids.hpp"
+#include "harness.hpp"
+
+namespace landfall::test {
+namespace {
+
+/// A ring of ranks with `cells` each, and a margin of as many on both sides.
+struct Line {
+  Line(const Team& team, std::int64_t cells, bool is_periodic = true)
+      : grid(Decomposition::even(team, {team.size() * cells})),
+        options{cells, cells, is_periodic},
+        array(grid.box(), {cells, cells, 1, 0}),
+        halo(grid, {array.array()}, options) {}
+
+  void fill(int step) { array.fill(grid.box(), step); }
+  bool is_filled(int step) const {
+    return array.values() == array.model(step, [&](const Indices& cell) {
+      return origin_in_halo(grid.shape(), grid.boxes(), grid.box(), options, cell);
+    });
+  }
+
+  Decomposition grid;
+  HaloOptions options;
+  ModelArray array;
+  HaloPlan halo;
+};
+
+TEST(Halos, DrawnHalosAgreeWithAPlainReference) {
+  TestJob job;
+  const Team team = job.world().split(0, -job.rank()).value();
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    GridDice common(seed);
+    GridDice own(hash_of(seed, job.rank()));
+    const Indices shape = common.shape();
+    const Decomposition grid =
+        seed % 3 == 0 ? Decomposition::even(team, shape)
+                      : Decomposition(team, shape, common.boxes(shape, job.size())[team.rank()]);
+    const HaloOptions options = common.halo(shape.size());
+    ModelArray one(grid.box(), own.storage(options.widths, options.widths_after, 1));
+    ModelArray other(grid.box(),
+                     own.storage(options.widths, options.widths_after, common.between(1, 2)));
+    HaloPlan halo(grid, {one.array(), other.array()}, options);
+    const auto origin_of = [&](const Indices& cell) {
+      return origin_in_halo(shape, grid.boxes(), grid.box(), options, cell);
+    };
+    for (int step = 0; step < 4; ++step) {
+      one.fill(grid.box(), step);
+      other.fill(grid.box(), ~step);
+      if (own.between(0, 1) == 0) halo.release();
+      if (own.between(0, 1) == 0) {
+        halo.run();
+      } else {
+        for (halo.start(); !halo.test();) std::this_thread::yield();
+      }
+      EXPECT_EQ(one.values(), one.model(step, origin_of));
+      EXPECT_EQ(other.values(), other.model(~step, origin_of));
+    }
+    if (own.between(0, 1) == 0) halo.release();
+  }
+}
+
+TEST(Halos, LargeBlocksArriveThoughTheirSourceIsDestroyedAtOnce) {
+  TestJob job;
+  for (int round = 0; round < 3; ++round) {
+    Line line(job.world(), 40'000);
+    for (int step = 0; step < round + 1; ++step) {
+      line.fill(step);
+      if (job.rank() == step) std::this_thread::sleep_for(milliseconds(20));
+      line.halo.run();
+      if (step == round) HaloPlan(std::move(line.halo)).wait();
+      EXPECT_TRUE(line.is_filled(step));
+    }
+  }
+}
+
+TEST(Halos, AStepWaitsOnlyForNeighboursAndSparesUnreleasedMargins) {
+  TestJob job;
+  for (const std::int64_t cells : {1, 30'000}) {
+    Line line(job.world(), cells, false);
+    line.fill(1);
+    const std::vector<std::uint64_t> before = line.array.values();
+    // Rank 2 has a neighbour on its own node, and one on another.
+    if (job.rank() != 2) line.halo.start();
+    if (std::abs(job.rank() - 2) > 1) line.halo.wait();
+    job.world().barrier();
+    if (job.rank() == 2) {
+      std::this_thread::sleep_for(milliseconds(50));
+      EXPECT_EQ(line.array.values(), before);
+    } else if (std::abs(job.rank() - 2) == 1) {
+      EXPECT_FALSE(line.halo.test());
+    }
+    job.world().barrier();
+    if (job.rank() == 2) line.halo.start();
+    line.halo.wait();
+    EXPECT_TRUE(line.is_filled(1));
+  }
+}
+
+TEST(Halos, AStartedStepGoesOnWithoutItsRank) {
+  TestJob job;
+  Line line(job.world(), 100'000);
+  const Buffer<std::uint64_t> finished = job.allocate<std::uint64_t>(1);
+  line.fill(1);
+  line.halo.start();
+  if (job.rank() == 2) {
+    EXPECT_TRUE(eventually(
+        [&] { return std::cmp_equal(std::atomic_ref(finished[0]).load(), job.size() - 1); }));
+  }
+  line.halo.wait();
+  if (job.rank() != 2) job.atomic_add(finished.data(), 1, 2);
+  EXPECT_TRUE(line.is_filled(1));
+  job.world().barrier();
+}
+
+TEST(Halos, TheBoxMayChangeOnceAStepHasStarted) {
+  TestJob job;
+  std::array<int, 3> cells{};
+  HaloPlan halo(Decomposition::even(job.world(), {job.size()}), {grid_array(cells, {.margins = 1})},
+                {.widths = 1, .periodic = true});
+  for (int step = 0; step < 500; ++step) {
+    cells[1] = step * 100 + job.rank();
+    halo.start();
+    cells[1] = -1;
+    halo.wait();
+    EXPECT_EQ(cells, (std::array{step * 100 + job.previous(), -1, step * 100 + job.next()}));
+  }
+}
+
+TEST(Halos, EachStepMayHaveOtherArrays) {
+  TestJob job;
+  std::array<std::array<int, 3>, 3> levels{};
+  HaloPlan halo(Decomposition::even(job.world(), {job.size()}),
+                {grid_array(levels[0], {.margins = 1})}, {.widths = 1, .periodic = true});
+  for (int level = 0; level < 3; ++level) {
+    levels[level][1] = level * 100 + job.rank();
+    halo.use(levels[level]);
+    halo.run();
+  }
+  for (int level = 0; level < 3; ++level) EXPECT_EQ(levels[level][2], level * 100 + job.next());
+  EXPECT_TRUE(fails(Code::invalid_argument,
+                    "array 1 has 8 bytes, but the halo was made for one of 12",
+                    [&] { halo.use(std::span(levels[0]).first(2)); }));
+  halo.release();
+  EXPECT_TRUE(fails(Code::invalid_argument, "must keep its arrays", [&] { halo.use(levels[0]); }));
+}
+
+TEST(Halos, WhatDoesNotFitIsRefused) {
+  TestJob job;
+  const auto grid = Decomposition::even(job.world(), {job.size()});
+  Buffer<double> cells = job.allocate_private<double>(3);
+  const GridArray array = grid_array(std::span(cells), {.margins = 1});
+  EXPECT_TRUE(
+      fails(Code::invalid_argument, "needs `widths`", [&] { HaloPlan(grid, {array}, {}); }));
+  EXPECT_TRUE(fails(Code::invalid_argument, "array 1 of 1 has margins of 1 before and 1 after",
+                    [&] { HaloPlan(grid, {array}, {.widths = 2}); }));
+  EXPECT_TRUE(fails(Code::mismatch, "ranks 0 and 4 differ in the widths",
+                    [&] { HaloPlan(grid, {array}, {.widths = 1, .periodic = job.rank() == 4}); }));
+  HaloPlan halo(grid, {array}, {.widths = 1});
+  halo.release();
+  EXPECT_TRUE(fails(Code::invalid_argument, "already released", [&] { halo.release(); }));
+  EXPECT_TRUE(fails(Code::invalid_argument, "plan uses it", [&] { cells.reset(); }));
+  halo.start();
+  EXPECT_TRUE(fails(Code::invalid_argument, "wait for it first", [&] { halo.run(); }));
+  halo.wait();
+  cells.reset();
+  EXPECT_TRUE(fails(Code::invalid_argument, "has been freed", [&] { halo.run(); }));
+  expect_working(job.world());
+}
+
+TEST(StrandedHalo, ANeighbourThatLeavesEndsTheJob) {
+  Job job(bootstrap());
+  Line line(job.world(), 10);
+  EXPECT_TRUE(fails(Code::rank_aborted, "rank 0 on node 0 aborted: it is leaving the job", [&] {
+    if (job.rank() == 0) job.leave();
+    while (true) line.halo.run();
+  }));
+}
+
+TEST(StrandedHalo, AnAbortFailsEveryStep) {
+  Job job(bootstrap());
+  Line line(job.world(), 10);
+  EXPECT_TRUE(fails(Code::rank_aborted, "halo step", [&] {
+    for (int step = 0;; ++step) {
+      if (job.rank() == 3 && step == 5) job.abort("on purpose");
+      line.halo.run();
+    }
+  }));
+  EXPECT_TRUE(fails(Code::rank_aborted, "on purpose", [&] { line.halo.start(); }));
+}
+
+}  // namespace
+}  // namespace landfall::test
