@@ -103,7 +103,8 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [one-command](one-command.md) | A deputy on each host starts its launcher, and the job ends with the command. | |
 | [run-ids](run-ids.md) | The operator names each run, and launchers infer nothing. | |
 | [first-start](first-start.md) | Launchers that are started by hand need a folder or the word that there is none, and equal commands. | |
-| [output-at-checkpoints](output-at-checkpoints.md) | A program registers its output files. Checkpoints sync them, and a restore cuts them back. | |
+| [output-at-checkpoints](output-at-checkpoints.md) | A program registers its output files. Checkpoints sync them, and a restore cuts them back. | Renames, by declared-renames |
+| [declared-renames](declared-renames.md) | The library renames and removes output, and lists each move first, so that a restore can undo it. | |
 | [wrong-answers-of-0.5.1](wrong-answers-of-0.5.1.md) | What became of each known wrong answer and loss: a fix, a rule, or still a bug. | |
 | [rendezvous](rendezvous.md) | How launchers meet, and leave nothing behind. | |
 

@@ -64,6 +64,8 @@ That left a woken rank free to write an old count of records into a NetCDF heade
 
 ## A path is not a file
 
+The search for renamed files that this section describes has given way to [declared renames](declared-renames.md).
+
 An independent tester (a model) then found eleven ways to lose or repeat records, or to strand a run. Most had one of three causes.
 
 **The note had one slot, and took a path for a file.** It now lists each file that has stood at the path, by inode and time of birth, with its lineage and first length. A checkpoint keeps a place in that list.
@@ -206,8 +208,8 @@ An independent tester (a model) filled the disk before the checkpoint, and found
 |---|---|
 | A checkpoint failed once a closed file's folder was renamed or removed, since its note could not be written. | The note is left out then. A restore does not fetch a file from a folder that was renamed as a whole: the folder's notes would stay, and the program's next `rename` would fail on them. So that restart is refused. |
 | A file that was made read-only after the checkpoint could not be cut. | The restore gives it back its owner's right to write. |
-| `out.2` to `out.3`, `out.1` to `out.2`, `out` to `out.1` is done twice after a kill, and overwrites a file. | [Open.](bugs/shifted-files-are-shifted-again.md) |
+| `out.2` to `out.3`, `out.1` to `out.2`, `out` to `out.1` is done twice after a kill, and overwrites a file. | Fixed by [declared renames](declared-renames.md), which replace the search. |
 | A model in shifts renamed `out` after its restore. Registering the next `out` undid that, without any fault. | The restore records what stands at each saved path. If that file has been renamed by the time that the path is registered, this attempt did it. One that is gone is still refused. |
-| A rename long after the file's last change, or before a run's first checkpoint, is not undone. | Open, and among the known issues. |
+| A rename long after the file's last change, or before a run's first checkpoint, is not undone. | The same. |
 
 Renames took 470 lines, and this tester found seven faults in them or beside them within minutes. A call that renames through the library would be the simpler design, since nothing would have to be searched for or inferred.

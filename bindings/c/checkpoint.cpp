@@ -130,6 +130,14 @@ lf_status lf_register_uncut_output(lf_job* job, const char* path, int (*flush)(v
       [&] { unwrap(job).register_uncut_output(&required(path, "path"), hook_of(flush, context)); });
 }
 
+lf_status lf_rename_output(lf_job* job, const char* from, const char* to) {
+  return guarded([&] { unwrap(job).rename_output(&required(from, "from"), &required(to, "to")); });
+}
+
+lf_status lf_remove_output(lf_job* job, const char* path) {
+  return guarded([&] { unwrap(job).remove_output(&required(path, "path")); });
+}
+
 lf_status lf_waive_output(lf_job* job, const char* path) {
   return guarded([&] { unwrap(job).waive_output(&required(path, "path")); });
 }

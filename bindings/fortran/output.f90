@@ -7,7 +7,7 @@ module landfall2_output
   use landfall2_reopen
   implicit none
   private
-  public :: lf_register_output, lf_register_uncut_output, lf_waive_output
+  public :: lf_register_output, lf_register_uncut_output, lf_rename_output, lf_remove_output, lf_waive_output
 
   interface lf_register_output
     module procedure register_unit, register_path
@@ -41,6 +41,18 @@ module landfall2_output
       type(c_ptr), value :: job, context
       character(kind=c_char), intent(in) :: path(*)
       type(c_funptr), value :: flush
+    end function
+
+    integer(c_int) function c_rename(job, from, to) bind(c, name="lf_rename_output")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: from(*), to(*)
+    end function
+
+    integer(c_int) function c_remove(job, path) bind(c, name="lf_remove_output")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: path(*)
     end function
 
     integer(c_int) function c_waive(job, path) bind(c, name="lf_waive_output")
@@ -150,6 +162,22 @@ contains
       status = c_register_uncut(job%handle, trim(path) // c_null_char, c_funloc(run_flush), c_loc(file))
     end if
     call conclude("lf_register_uncut_output", status, stat)
+  end subroutine
+
+  subroutine lf_rename_output(job, from, to, stat)
+    type(lf_job), intent(in) :: job
+    character(*), intent(in) :: from, to
+    integer, intent(out), optional :: stat
+
+    call conclude("lf_rename_output", c_rename(job%handle, trim(from) // c_null_char, trim(to) // c_null_char), stat)
+  end subroutine
+
+  subroutine lf_remove_output(job, path, stat)
+    type(lf_job), intent(in) :: job
+    character(*), intent(in) :: path
+    integer, intent(out), optional :: stat
+
+    call conclude("lf_remove_output", c_remove(job%handle, trim(path) // c_null_char), stat)
   end subroutine
 
   subroutine lf_waive_output(job, path, stat)

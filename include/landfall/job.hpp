@@ -233,6 +233,11 @@ class LANDFALL_API Job {
   /// For a file that cannot be cut back, such as NetCDF's. Checkpoints call `flush` while it is
   /// open, and sync it.
   void register_uncut_output(std::string_view path, std::function<void()> flush);
+  /// Renames a closed output file or a folder of this rank, and replaces any file at `to`. A
+  /// restore undoes that, so that the program can repeat it. Any other way to do so is refused.
+  void rename_output(std::string_view from, std::string_view to);
+  /// Likewise. `path` may be missing. Its room is free once no restore can need it.
+  void remove_output(std::string_view path);
   /// A restart may lose or repeat what is written to this file, or anywhere below this folder.
   void waive_output(std::string_view path);
 

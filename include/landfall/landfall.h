@@ -167,6 +167,11 @@ LANDFALL_API lf_status lf_register_output_path(lf_job* job, const char* path,
  * and sync it. */
 LANDFALL_API lf_status lf_register_uncut_output(lf_job* job, const char* path,
                                                 int (*flush)(void* context), void* context);
+/** Renames a closed output file or a folder of this rank, and replaces any file at `to`. A restore
+ * undoes that, so that the program can repeat it. Any other way to do so is refused. */
+LANDFALL_API lf_status lf_rename_output(lf_job* job, const char* from, const char* to);
+/** Likewise. `path` may be missing. Its room is free once no restore can need it. */
+LANDFALL_API lf_status lf_remove_output(lf_job* job, const char* path);
 /** A restart may lose or repeat what is written to this file, or anywhere below this folder. */
 LANDFALL_API lf_status lf_waive_output(lf_job* job, const char* path);
 /* Only for the Fortran module. This thread's next checkpoint gives its advice in Fortran. */

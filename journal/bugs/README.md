@@ -9,7 +9,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 
 | Entry | Bug |
 |---|---|
-| [shifted-files-are-shifted-again](shifted-files-are-shifted-again.md) | Finished files that are shifted by number are shifted again after a restart |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
 | [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocked a PE's last flush |
@@ -93,6 +92,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 
 | Entry | Bug |
 |---|---|
+| [shifted-files-are-shifted-again](shifted-files-are-shifted-again.md) | Finished files that are shifted by number were shifted again after a restart |
 | [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
 | [power-cut-fills-output-with-zeros](power-cut-fills-output-with-zeros.md) | A power cut filled output with zeros |

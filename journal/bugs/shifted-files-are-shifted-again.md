@@ -1,7 +1,5 @@
 # Finished files that are shifted by number are shifted again after a restart
 
-**Open.**
-
 **Found by** an independent tester (a model).
 
 **How it shows.** A program renames `out.2` to `out.3`, `out.1` to `out.2` and `out` to `out.1`, and is killed before its next checkpoint. The restore undoes only the last rename.
@@ -9,6 +7,6 @@ The repeated shift leaves a gap in the numbers, and overwrites a file that an un
 
 **Cause.** A checkpoint knows only the paths that are registered, and not where their earlier files lie.
 
-**What a fix needs.** The checkpoint would have to save the name of each earlier file, and the restore to move them all back. The file that the first shift overwrote is one that an undisturbed run drops too.
+**Fix.** The program shifts them with `rename_output`, and a restore undoes each rename from a list. One that shifts them by itself is refused. See [declared renames](../declared-renames.md).
 
-**Test.** `known.shifted-files-are-shifted-again`.
+**Test.** `restart.registered.Renames`, `CutRenames` and `OwnRenames`.

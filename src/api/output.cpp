@@ -40,6 +40,17 @@ void add(Job& job, Session& session, OutputWriter writer) {
   add(job, session, path, std::move(writer));
 }
 
+void move(Job& job, Session& session, std::string_view call, const fs::path& from,
+          const fs::path& to) {
+  job.check();
+  std::string obstacle;
+  keep_output(job, session, "", [&] {
+    obstacle = session.outputs->find_obstacle(from, to);
+    if (obstacle.empty()) session.outputs->move(from, to);
+  });
+  if (!obstacle.empty()) reject(call, obstacle);
+}
+
 }  // namespace
 
 void keep_output(Job& job, Session& session, const char* subject,
@@ -86,6 +97,15 @@ void Job::register_uncut_output(std::string_view path, std::function<void()> flu
   if (!flush) reject("register_uncut_output", "`flush` is null");
   add(*this, *session_, resolve("register_uncut_output", path, true),
       OutputWriter{.flush = std::move(flush), .can_cut = false});
+}
+
+void Job::rename_output(std::string_view from, std::string_view to) {
+  const std::string_view call = "rename_output";
+  move(*this, *session_, call, resolve(call, from, false), resolve(call, to, false));
+}
+
+void Job::remove_output(std::string_view path) {
+  move(*this, *session_, "remove_output", resolve("remove_output", path, false), {});
 }
 
 void Job::waive_output(std::string_view path) {

@@ -141,11 +141,14 @@ void Checkpoints::save(std::uint64_t step, const GivenParts& given, detail::Lang
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
+  const auto confirmed = confirmed_ ? std::optional(confirmed_->step) : std::nullopt;
+  const std::optional<std::uint64_t> safe = disk_ ? disk_->step_on_disk() : confirmed;
   SavedOutput output;
   attempt([&] {
     try {
+      outputs_.release(step, safe);
       output.fields = pack(outputs_.measure());
-      output.is_portable = job_.rank() == 0 || unpack(output.fields).size() <= 1;
+      output.is_portable = job_.rank() == 0 || !outputs_.has_files();
       outputs_.require_declared(language);
     } catch (const std::runtime_error& error) {
       const auto* const known = dynamic_cast<const Error*>(&error);

@@ -14,6 +14,7 @@
 #include "base/scope_exit.hpp"
 #include "bootstrap/output_receipt.hpp"
 #include "checkpoint/flush_fortran.hpp"
+#include "checkpoint/output_cut.hpp"
 
 namespace landfall {
 namespace {
@@ -159,6 +160,7 @@ void prepare_output() {
   // A full buffer ends within a line, to which the next attempt's first would be glued.
   const bool is_unbuffered = ::__fbufsize(stdout) == 1;
   if (!is_unbuffered) ::setlinebuf(stdout);
+  await_file_tick();
 }
 
 std::optional<std::string> flush_output(const std::function<void()>& check) {

@@ -1,23 +1,27 @@
 #include "checkpoint/output_cut.hpp"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
-#include <deque>
 #include <fstream>
+#include <thread>
 
 #include "base/hash.hpp"
 #include "base/log.hpp"
-#include "base/scope_exit.hpp"
 
 namespace landfall {
 namespace {
 
 namespace fs = std::filesystem;
+
+const auto kLoaded = std::chrono::steady_clock::now();
+
+constexpr std::string_view kMoveAdvice =
+    "A program renames it with `job.rename_output(from, to);` and removes it with "
+    "`job.remove_output(path);`, which are lf_rename_output and lf_remove_output in C and Fortran";
 
 /// Zeroes if it is missing.
 struct statx look_up(const fs::path& path) {
@@ -68,63 +72,33 @@ void copy_range(const fs::path& from, off_t start, off_t end, const fs::path& to
   throw;
 }
 
-/// With the message for it.
-fs::path name_aside(const fs::path& path, std::uint64_t bytes) {
-  fs::path aside;
-  for (int number = 1; aside.empty() || fs::exists(aside); ++number) {
-    aside = path.parent_path() /
-            fmt::format("{}.cut-{}", path.filename().native().substr(0, NAME_MAX - 15), number);
-  }
-  log_line("the last {} bytes of {} may be another run's, and are moved to {}", bytes,
-           path.native(), aside.native());
-  return aside;
-}
-
-void move_file(const fs::path& from, const fs::path& to) {
-  checked(::rename(from.c_str(), to.c_str()),
-          fmt::format("move {} to {}", from.native(), to.native()));
-}
-
-std::span<const Stay> stays_after(std::span<const Stay> stays, const OutputMark& mark) {
-  return stays.subspan(std::min<std::size_t>(mark.stay + 1, stays.size()));
-}
-
-/// Where a repeat goes on in a file that its checkpoint does not know.
-std::optional<OutputMark> find_start(const fs::path& path, const Takeover& takeover,
-                                     const OutputNote& note) {
+/// Where a repeat goes on in a file that its checkpoint does not know. Its lineage began at
+/// `first`.
+std::optional<std::uint64_t> find_start(const fs::path& path, const Takeover& takeover,
+                                        const OutputNote& note, std::size_t first) {
   const OutputOwner& owner = takeover.owner;
   const OutputOwner& last = note.last.owner;
   if (takeover.surplus == Surplus::unknown ||
       (last.run == owner.run && last.attempt == owner.attempt))
     return std::nullopt;
-  // A run that was lost before any checkpoint reached its folder has not handed on its lineage.
-  const auto is_ours = [&](const Stay& stay) {
-    return stay.lineage == owner.lineage ||
-           (stay.home == owner.home && owner.home != 0 && !owner.is_upgraded);
-  };
-  const auto first = std::ranges::find_if(note.stays, is_ours);
-  if (first == note.stays.end()) {
-    if (note.stays.empty() && owner.has_lost_notes) return OutputMark{};
+  if (first < note.stays.size()) return std::min(note.stays[first].start, length_of(path));
+  if (!note.stays.empty() || fs::exists(note_of(path))) return std::nullopt;
+  if (owner.has_lost_notes) return 0;
+  if (!takeover.is_in_copy || takeover.surplus != Surplus::cut || length_of(path) == 0)
     return std::nullopt;
-  }
-  OutputMark mark{first->start, std::uint64_t(first - note.stays.begin())};
-  if (takeover.surplus == Surplus::cut && last.lineage == owner.lineage &&
-      last.rank == owner.rank && note.last.path == hash_text(path.native()))
-    put_back(path, takeover.folder, note.stays, mark, owner);
-  const FileIdentity here = identity_of(path);
-  const auto stay = std::find_if(first, note.stays.end(), [&](const Stay& each) {
-    return is_ours(each) && each.file == here;
-  });
-  if (stay != note.stays.end() && mark.length > 0) mark.length = stay->start;
-  mark.length = std::min(mark.length, length_of(path));
-  return mark;
+  throw Error(Code::mismatch,
+              fmt::format("goes on in another working folder, where {} has bytes but no note. If "
+                          "the run wrote them after its checkpoint, remove the file. If they are "
+                          "older, run `touch {}`",
+                          path.native(), note_of(path).native()));
 }
 
 }  // namespace
 
-std::optional<std::uint64_t> take_over_output(const fs::path& path, const Takeover& takeover,
-                                              OutputNote& note) {
-  const auto& [owner, since, folder, saved, surplus, must_be_unwritten] = takeover;
+void await_file_tick() { std::this_thread::sleep_until(kLoaded + 3 * kFileTick); }
+
+std::optional<std::uint64_t> take_over_output(const fs::path& path, const Takeover& takeover) {
+  const auto& [owner, since, surplus, saved, must_be_unwritten, is_in_copy] = takeover;
   // The files may be on a server whose clock differs, or counts whole seconds.
   const fs::path notes = make_notes(path);
   const auto clock = [] { return std::chrono::system_clock::now().time_since_epoch().count(); };
@@ -137,26 +111,34 @@ std::optional<std::uint64_t> take_over_output(const fs::path& path, const Takeov
   const std::int64_t surely_joined =
       joined + (now.tv_nsec == 0 ? 1'000'000'000 : std::chrono::nanoseconds(kFileTick).count());
 
-  note = read_note(path);
+  OutputNote note = read_note(path);
   const OutputNote::Writer last = note.last;
   const bool is_noted = !note.stays.empty();
   const bool is_kin = last.owner.lineage == owner.lineage;
   const bool is_unsafe = !is_noted || may_still_write(last);
   if (is_noted) require_heir(path, last, owner, surely_joined, nanoseconds_of(now));
+  // A file without a note may have been written even before joining.
+  const std::int64_t unwritten_since = surely_joined - (is_noted ? 0 : (since - kLoaded).count());
   if (const struct statx file = look_up(path);
       must_be_unwritten && (!is_noted || (is_kin && !is_unsafe)) && file.stx_size > 0 &&
-      nanoseconds_of(file.stx_mtime) > surely_joined)
+      nanoseconds_of(file.stx_mtime) > unwritten_since)
     refuse_written(path);
-  if (saved) put_back(path, folder, note.stays, *saved, owner);
-  if (saved && !is_intact(path, note.stays, *saved)) refuse_damaged(path, saved->length);
+  if (saved && !is_intact(path, is_kin ? last.file : FileIdentity(), *saved))
+    refuse_damaged(path, saved->length);
 
-  const std::optional<OutputMark> mark = saved ? saved : find_start(path, takeover, note);
+  // A run that was lost before any checkpoint reached its folder has not handed on its lineage.
+  const auto first = std::ranges::find_if(note.stays, [&](const Stay& stay) {
+    return stay.lineage == owner.lineage ||
+           (stay.home == owner.home && owner.home != 0 && !owner.is_upgraded);
+  });
+  const std::optional<std::uint64_t> mark =
+      saved ? saved->length : find_start(path, takeover, note, first - note.stays.begin());
   const std::uint64_t length = length_of(path);
-  const std::uint64_t kept = mark && surplus == Surplus::cut ? mark->length : length;
+  const std::uint64_t kept = mark && surplus == Surplus::cut ? *mark : length;
   const auto is_foreign = [&](const Stay& stay) { return stay.lineage != owner.lineage; };
   // The checkpoint may know it under another path, or as another rank's.
   const bool is_own =
-      is_kin && mark && std::ranges::none_of(stays_after(note.stays, *mark), is_foreign) &&
+      is_kin && std::none_of(first, note.stays.end(), is_foreign) &&
       (saved || (last.owner.rank == owner.rank && last.path == hash_text(path.native())));
   if (!is_own && kept < length) {
     copy_range(path, off_t(kept), off_t(length), name_aside(path, length - kept));
@@ -174,11 +156,12 @@ std::optional<std::uint64_t> take_over_output(const fs::path& path, const Takeov
   }
   if (!saved && kept > 0) sync_path(path);
 
-  const bool has_stay = saved && mark->stay < note.stays.size();
-  const std::uint64_t start = has_stay ? std::min(note.stays[mark->stay].start, kept) : kept;
-  if (mark) note.stays.resize(mark->stay);
-  note.stays.push_back({owner.lineage, owner.home, identity_of(path), start});
-  note.last = {owner, find_machine(), ::getpid(), joined, hash_text(path.native()), last.ousted};
+  const std::uint64_t start =
+      mark && first != note.stays.end() ? std::min(first->start, kept) : kept;
+  if (mark) note.stays.erase(first, note.stays.end());
+  note.stays.push_back({owner.lineage, owner.home, start});
+  note.last = {owner,       find_machine(),   ::getpid(), joined, hash_text(path.native()),
+               last.ousted, identity_of(path)};
   const bool is_repeat = is_kin || (last.owner.home == owner.home && owner.home != 0);
   if (mark && is_repeat && last.owner.run != owner.run) {
     std::shift_right(note.last.ousted.begin(), note.last.ousted.end(), 1);
@@ -188,69 +171,20 @@ std::optional<std::uint64_t> take_over_output(const fs::path& path, const Takeov
   return mark ? std::optional(kept) : std::nullopt;
 }
 
-bool put_back(const fs::path& path, const fs::path& folder, std::span<const Stay> stays,
-              const OutputMark& mark, const OutputOwner& owner) {
-  // A copy of the checkpoint must not fetch the results that the first run has put away.
-  const auto is_own = [&](const Stay& stay) {
-    return stay.lineage == owner.lineage && stay.home == owner.home;
-  };
-  if (mark.stay >= stays.size() || !is_own(stays[mark.stay])) return false;
-  const FileIdentity wanted = stays[mark.stay].file;
-  const FileIdentity here = identity_of(path);
-  if ((here == wanted && here.inode != 0) || (mark.tail != 0 && is_intact(path, stays, mark)))
-    return false;
-  const fs::path found = find_file(wanted, path, folder);
-  // Its whole folder was renamed. What stayed there would be in the way of doing that again.
-  if (found.filename() == path.filename() && !read_note(found).stays.empty()) return false;
-  // Without a birth, another file may have come by the same inode.
-  const bool is_found =
-      !found.empty() &&
-      (wanted.birth != 0 || (mark.tail != 0 && tail_of(found, mark.length) == mark.tail));
-  if (!is_found && mark.length > 0) return false;
-  bool is_surplus = length_of(path) == 0;
-  for (const Stay& later : stays_after(stays, mark)) {
-    if (!is_own(later) || later.start > 0 || later.file == wanted) continue;
-    is_surplus |= later.file == here;
-    if (later.file == here || later.file.birth == 0) continue;
-    if (const fs::path begun = find_file(later.file, path, folder); !begun.empty())
-      checked(::unlink(begun.c_str()), "remove " + begun.native());
-  }
-  if (!is_found) return false;
-  if (!is_surplus) move_file(path, name_aside(path, length_of(path)));
-  log_line("{} was renamed after the checkpoint, and is {} again", found.native(), path.native());
-  move_file(found, path);
-  return true;
+bool is_intact(const fs::path& path, FileIdentity known, const OutputMark& mark) {
+  return length_of(path) >= mark.length &&
+         (mark.tail == 0 || known == identity_of(path) || tail_of(path, mark.length) == mark.tail);
 }
 
-fs::path find_file(FileIdentity file, const fs::path& path, const fs::path& folder) {
-  std::deque<std::pair<fs::path, int>> ahead{{path.parent_path(), 0}};
-  if (folder != path.parent_path()) ahead.emplace_back(folder, 0);
-  for (; file.inode != 0 && !ahead.empty(); ahead.pop_front()) {
-    const auto& [place, depth] = ahead.front();
-    DIR* const listing = ::opendir(place.c_str());
-    if (listing == nullptr) continue;
-    const ScopeExit closes([&] { ::closedir(listing); });
-    while (const dirent* entry = ::readdir(listing)) {  // NOLINT(concurrency-mt-unsafe)
-      fs::path name = place / entry->d_name;
-      if (entry->d_ino == file.inode && entry->d_type != DT_DIR && identity_of(name) == file)
-        return name;
-      if (depth < 3 && entry->d_name[0] != '.' && entry->d_type != DT_REG)
-        ahead.emplace_back(name, depth + 1);
-    }
+fs::path name_aside(const fs::path& path, std::uint64_t bytes) {
+  fs::path aside;
+  for (int number = 1; aside.empty() || fs::exists(aside); ++number) {
+    aside = path.parent_path() /
+            fmt::format("{}.cut-{}", path.filename().native().substr(0, NAME_MAX - 15), number);
   }
-  return {};
-}
-
-bool is_intact(const fs::path& path, std::span<const Stay> stays, const OutputMark& mark) {
-  const FileIdentity here = identity_of(path);
-  const auto has_begun_anew = [&](const Stay& later) {
-    return later.file == here && later.start < mark.length;
-  };
-  if (length_of(path) < mark.length ||
-      std::ranges::any_of(stays_after(stays, mark), has_begun_anew))
-    return false;
-  return mark.tail == 0 || (mark.stay < stays.size() && stays[mark.stay].file == here) ||
-         tail_of(path, mark.length) == mark.tail;
+  log_line("the last {} bytes of {} may be another run's, and are moved to {}", bytes,
+           path.native(), aside.native());
+  return aside;
 }
 
 void refuse_damaged(const fs::path& path, std::uint64_t saved) {
@@ -259,16 +193,23 @@ void refuse_damaged(const fs::path& path, std::uint64_t saved) {
       Code::mismatch,
       fmt::format("finds {} bytes in {}, which had {} {}at the checkpoint. The program "
                   "must open it for appending, and a spare needs the same file. If it was "
-                  "moved or compressed, put it back. To go on without those bytes, waive it",
-                  length, path.native(), saved, length < saved ? "" : "others "));
+                  "moved or compressed, put it back. To go on without those bytes, waive it. {}",
+                  length, path.native(), saved, length < saved ? "" : "others ", kMoveAdvice));
+}
+
+void refuse_moved(const fs::path& path) {
+  throw Error(Code::mismatch,
+              fmt::format("finds {} renamed, removed or emptied, which a restart could not undo. "
+                          "Put it back before going on. {}",
+                          path.native(), kMoveAdvice));
 }
 
 void refuse_written(const fs::path& path) {
   throw Error(
       Code::mismatch,
-      fmt::format("has registered {} after writing to it, so a restart could lose or repeat "
-                  "those bytes. Register it right after opening it, even before a header. A "
-                  "file that is written whole needs no registering",
+      fmt::format("has registered {} after writing to it, or has written before its restore, so a "
+                  "restart could lose or repeat those bytes. Write only after both calls, even a "
+                  "header. A file that is written whole needs no registering",
                   path.native()));
 }
 

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <optional>
-#include <span>
 
 #include "checkpoint/output_note.hpp"
 
@@ -13,7 +12,6 @@ namespace landfall {
 /// What a checkpoint keeps of a file.
 struct OutputMark {
   std::uint64_t length = 0;
-  std::uint64_t stay = 0;  ///< Its place in the path's note.
   std::uint64_t tail = 0;  ///< As tail_of(), which finds it again in a copy. 0 fits any.
 };
 
@@ -26,34 +24,31 @@ enum class Surplus {
 
 /// How far the time of a local file may lag behind the clock.
 inline constexpr std::chrono::milliseconds kFileTick{10};
+/// Returns once a file's time would tell a write from those before the program's start.
+void await_file_tick();
 
 struct Takeover {
   const OutputOwner& owner;
   std::chrono::steady_clock::time_point joined;
-  std::filesystem::path folder;  ///< The working folder.
-  std::optional<OutputMark> saved;
-  Surplus surplus = Surplus::cut;
-  bool must_be_unwritten = false;  ///< Since the job was joined.
+  Surplus surplus = Surplus::kept;
+  std::optional<OutputMark> saved{};
+  bool must_be_unwritten = false;  ///< By this program.
+  bool is_in_copy = false;         ///< Its note may have been left out.
 };
 
-/// Makes the file the owner's, and fills `note`. With Surplus::cut, it is cut back to the saved
+/// Makes the file the owner's. With Surplus::cut, it is cut back to the saved
 /// length, or else to that at which an earlier attempt found it. Then it has a new inode, unless
 /// its last writer is known to be dead. Gives the length if an earlier attempt has had the file.
 std::optional<std::uint64_t> take_over_output(const std::filesystem::path& path,
-                                              const Takeover& takeover, OutputNote& note);
-/// Undoes the renames since `mark`: its file returns to `path`, and those that `owner` has begun
-/// there since are removed. Says whether another file is at `path` now.
-bool put_back(const std::filesystem::path& path, const std::filesystem::path& folder,
-              std::span<const Stay> stays, const OutputMark& mark, const OutputOwner& owner);
-/// Where `file` is now, near `path` or `folder`. Empty if it is not found.
-std::filesystem::path find_file(FileIdentity file, const std::filesystem::path& path,
-                                const std::filesystem::path& folder);
-/// Whether `path` has all that it had at `mark`.
-bool is_intact(const std::filesystem::path& path, std::span<const Stay> stays,
-               const OutputMark& mark);
+                                              const Takeover& takeover);
+/// Whether `path` has all that it had at `mark`. Its bytes are not compared if it is `known`.
+bool is_intact(const std::filesystem::path& path, FileIdentity known, const OutputMark& mark);
+/// A free name for the last `bytes` of `path`, with the message for it.
+std::filesystem::path name_aside(const std::filesystem::path& path, std::uint64_t bytes);
 
 // These throw Error(Code::mismatch).
 [[noreturn]] void refuse_damaged(const std::filesystem::path& path, std::uint64_t saved);
+[[noreturn]] void refuse_moved(const std::filesystem::path& path);
 [[noreturn]] void refuse_written(const std::filesystem::path& path);
 
 FileIdentity identity_of(const std::filesystem::path& path);

@@ -43,8 +43,10 @@ void require_current(const fs::path& path, const OutputNote::Writer& last, const
 
 }  // namespace
 
+fs::path note_of(const fs::path& path) { return notes_beside(path) / path.filename(); }
+
 OutputNote read_note(const fs::path& path) {
-  const fs::path name = notes_beside(path) / path.filename();
+  const fs::path name = note_of(path);
   const Fd file(::open(name.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && (errno == ENOENT || errno == ENOTDIR)) return {};
   const std::string action = "read " + name.native();
@@ -64,12 +66,7 @@ void write_note(const fs::path& path, const OutputNote& note) {
   const fs::path name = make_notes(path) / path.filename();
   std::string bytes(reinterpret_cast<const char*>(&note.last), sizeof note.last);
   bytes.append(reinterpret_cast<const char*>(note.stays.data()), note.stays.size() * sizeof(Stay));
-  const Fd file = open_as(name, O_WRONLY | O_CREAT);
-  const std::string action = "write " + name.native();
-  for (std::size_t done = 0; done < bytes.size();)
-    done += checked(::write(file.get(), bytes.data() + done, bytes.size() - done), action);
-  checked(::ftruncate(file.get(), off_t(bytes.size())), action);
-  checked(::fsync(file.get()), action);
+  write_synced(name, bytes);
   sync_path(name.parent_path());
   sync_path(path.parent_path());
 }
@@ -111,6 +108,22 @@ void sync_path(const fs::path& path) {
   const Fd file = open_as(path, O_RDONLY);
   // Some file systems cannot sync a folder.
   if (::fsync(file.get()) != 0 && errno != EINVAL) checked(-1, "sync " + path.native());
+}
+
+void write_synced(const fs::path& path, std::string_view bytes) {
+  const Fd file = open_as(path, O_WRONLY | O_CREAT);
+  const std::string action = "write " + path.native();
+  for (std::size_t done = 0; done < bytes.size();)
+    done += checked(::write(file.get(), bytes.data() + done, bytes.size() - done), action);
+  checked(::ftruncate(file.get(), off_t(bytes.size())), action);
+  checked(::fsync(file.get()), action);
+}
+
+void move_file(const fs::path& from, const fs::path& to) {
+  checked(::rename(from.c_str(), to.c_str()),
+          fmt::format("move {} to {}", from.native(), to.native()));
+  sync_path(to.parent_path());
+  if (from.parent_path() != to.parent_path()) sync_path(from.parent_path());
 }
 
 Fd open_as(const fs::path& path, int flags) {

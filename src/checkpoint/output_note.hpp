@@ -32,11 +32,10 @@ struct FileIdentity {
   bool operator==(const FileIdentity&) const = default;
 };
 
-/// One file's time at a path, under one lineage.
+/// One lineage's use of a file.
 struct Stay {
   std::uint64_t lineage = 0;
   std::uint64_t home = 0;
-  FileIdentity file{};
   std::uint64_t start = 0;  ///< The length that it had at first.
 };
 
@@ -49,12 +48,14 @@ struct OutputNote {
     std::uint64_t path = 0;   ///< Its hash.
     /// The last runs whose work a later one has gone on with. They may only have been suspended.
     std::array<std::uint64_t, 32> ousted{};
+    FileIdentity file{};
     std::uint64_t has_left = 0;
   };
   Writer last;
   std::vector<Stay> stays;  ///< The oldest first. There are none if the note is missing.
 };
 
+std::filesystem::path note_of(const std::filesystem::path& path);
 OutputNote read_note(const std::filesystem::path& path);
 void write_note(const std::filesystem::path& path, const OutputNote& note);
 /// Throws unless `owner` may go on with the file: Code::mismatch if another rank or job has it.
@@ -69,6 +70,9 @@ std::filesystem::path make_notes(const std::filesystem::path& path);
 Fd show_presence(const std::filesystem::path& path, const OutputOwner& owner);
 /// A file or a folder.
 void sync_path(const std::filesystem::path& path);
+void write_synced(const std::filesystem::path& path, std::string_view bytes);
+/// Syncs the folders of both.
+void move_file(const std::filesystem::path& from, const std::filesystem::path& to);
 Fd open_as(const std::filesystem::path& path, int flags);
 
 }  // namespace landfall

@@ -15,7 +15,11 @@
 namespace landfall {
 namespace {
 
+namespace fs = std::filesystem;
 using Path = Outputs::Path;
+
+/// What measure() gives for the run, and for each file.
+constexpr std::size_t kRunFields = 6, kFileFields = 6;
 
 /// Zeroes if it is missing.
 struct stat look_at(const Path& path) {
@@ -79,7 +83,14 @@ std::string advise(detail::Language language, const std::string& path) {
 
 Path Outputs::path_of_folder() {
   std::error_code removed;
-  return std::filesystem::current_path(removed);
+  return fs::current_path(removed);
+}
+
+std::uint64_t Outputs::identify_folder() try {
+  const FileIdentity folder = identity_of(".");
+  return hash_of(folder.inode, folder.birth);
+} catch (const Error&) {
+  return 0;  // It can hold no output then.
 }
 
 void Outputs::attach(const OutputOwner& owner, bool can_return) {
@@ -103,15 +114,22 @@ void Outputs::add(const Path& path, std::optional<OutputWriter> writer) {
   if (found.st_mode != 0 && !is_output_file(found, true)) return;
   File& file = files_[path];
   file.can_cut = !writer || writer->can_cut;
+  file.is_by_path |= !writer;
+  file.is_in_use = true;
   if (!has_begun_) return;
   if (!file.is_settled) return settle(path, file, Moment::registration);
-  if (can_return_) require_owner(path, owner_);
-  if (std::exchange(file.is_recalled, false) && identity_of(path) == file.note.stays.back().file) {
-    flush_if([&](const OutputWriter& each) { return each.can_cut && each.file == id_of(found); });
-    if (length_of(path) < file.mark.length) refuse_damaged(path, file.mark.length);
-    if (file.can_cut) reposition(path, id_of(found), length_of(path), true);
+  if (!can_return_) return;
+  require_owner(path, owner_);
+  flush_if([&](const OutputWriter& each) {
+    return file.is_recalled && each.can_cut && each.file == id_of(found);
+  });
+  if (is_displaced(path, file)) {
+    if (file.is_recalled) refuse_damaged(path, file.mark.length);
+    refuse_moved(path);
   }
-  follow(path, file);
+  file.identity = identity_of(path);
+  if (std::exchange(file.is_recalled, false) && file.can_cut)
+    reposition(path, id_of(found), length_of(path), true);
 }
 
 void Outputs::waive(const Path& path) {
@@ -125,19 +143,23 @@ void Outputs::clear() {
   presences_.clear();
 }
 
-std::optional<OutputMark> Outputs::take_saved(const Path& path) {
+bool Outputs::has_files() {
+  const std::scoped_lock lock(mutex_);
+  return !files_.empty() || !saved_.empty() || (moves_ && moves_->count() > 0);
+}
+
+Path Outputs::path_here(const Saved& saved) const {
+  return (folder_ / saved.relative).lexically_normal();
+}
+
+std::optional<Outputs::Saved> Outputs::take_saved(const Path& path) {
   auto found = std::ranges::find(saved_, path.native(), &Saved::absolute);
   if (found == saved_.end())
     found = std::ranges::find(saved_, path.lexically_relative(folder_).native(), &Saved::relative);
   if (found == saved_.end()) return std::nullopt;
-  const Saved saved = *found;
+  Saved saved = *found;
   saved_.erase(found);
-  // This attempt has itself renamed it since the restore, so the path is free for the next file.
-  if (saved.restored != identity_of(path) && !find_file(saved.restored, path, folder_).empty()) {
-    files_[path].is_next = true;
-    return std::nullopt;
-  }
-  return saved.mark;
+  return saved;
 }
 
 void Outputs::settle(const Path& path, File& file, Moment moment) {
@@ -145,27 +167,21 @@ void Outputs::settle(const Path& path, File& file, Moment moment) {
   const auto in_use =
       std::ranges::find_if(files_, [](const auto& each) { return each.second.is_active; });
   if (can_return_ && in_use != files_.end()) require_owner(in_use->first, owner_);
-  Takeover takeover{owner_, joined_, folder_, take_saved(path),
-                    file.can_cut ? Surplus::cut : Surplus::kept};
-  const FileIdentity here = identity_of(path);
-  const bool is_renamed =
-      here.inode != 0 && std::ranges::any_of(files_, [&](const auto& each) {
-        return each.second.is_settled && each.second.note.stays.back().file == here;
-      });
-  if (is_renamed || file.is_next || moment == Moment::checkpoint) {
-    takeover.surplus = Surplus::unknown;
-    takeover.saved.reset();
-  }
-  takeover.must_be_unwritten = moment == Moment::registration && takeover.surplus == Surplus::cut;
+  if (moves_ && moves_->count() > 0) moves_->take_over({owner_, joined_});
+  // Its library has read another file. The next attempt finds the right one in place.
+  if (swapped_.erase(path) > 0 && !file.can_cut)
+    throw Error(Code::startup, "has opened " + path.native() + " before its restore put it back");
+  Takeover takeover{owner_, joined_, file.can_cut ? Surplus::cut : Surplus::kept};
+  const std::optional<Saved> saved = take_saved(path);
+  if (moment == Moment::checkpoint) takeover.surplus = Surplus::unknown;
+  if (moment != Moment::checkpoint && saved) takeover.saved = saved->mark;
+  takeover.must_be_unwritten = takeover.surplus == Surplus::cut;
+  takeover.is_in_copy = owner_.home != 0 && is_within(path, folder_) && origin_ != here_;
   const struct stat before = look_at(path);
-  // A header that every attempt writes before its restore must be cut off, and not stay buffered.
   flush_if([&](const OutputWriter& each) { return each.can_cut && each.file == id_of(before); });
-  if (!can_return_) {
-    file.note.stays = {{owner_.lineage, owner_.home, here, length_of(path)}};
-  } else if (takeover.must_be_unwritten && look_at(path).st_size > before.st_size) {
-    refuse_written(path);
-  } else {
-    const auto kept = take_over_output(path, takeover, file.note);
+  if (can_return_) {
+    if (takeover.must_be_unwritten && look_at(path).st_size > before.st_size) refuse_written(path);
+    const auto kept = take_over_output(path, takeover);
     if (presences_.size() >= 32) presences_.clear();  // Each takes a descriptor.
     presences_[path.parent_path()] = show_presence(path, owner_);
     if (kept) {
@@ -174,29 +190,151 @@ void Outputs::settle(const Path& path, File& file, Moment moment) {
     }
   }
   file.is_settled = true;
-  file.first = {length_of(path), file.note.stays.size() - 1};
-  file.mark = takeover.saved.value_or(OutputMark{0, file.first.stay});
+  file.identity = identity_of(path);
+  file.first = length_of(path);
+  file.mark = takeover.saved.value_or(OutputMark());
 }
 
-void Outputs::follow(const Path& path, File& file) {
-  const Stay last = file.note.stays.back();
-  const Stay next{owner_.lineage, owner_.home, identity_of(path), length_of(path)};
-  const bool is_needed = file.mark.stay + 1 == file.note.stays.size() && file.mark.length > 0;
-  const bool has_shrunk = is_needed && file.can_cut && next.start < file.mark.length;
-  if (next.file == last.file && !has_shrunk) return;
-  file.note.stays.push_back(next);
-  if (!can_return_) return;
-  require_owner(path, owner_);
-  // The note may have gone with its folder.
-  if (std::filesystem::exists(path.parent_path())) write_note(path, file.note);
-  // To refuse would keep the run at that very checkpoint.
-  if (is_needed && file.was_open && !has_warned_ &&
-      (next.file == last.file || find_file(last.file, path, folder_).empty())) {
-    has_warned_ = true;
-    log_line(
-        "what {} held at the last checkpoint is gone, so no restart could go on from there. Rename "
-        "a finished file, and remove or compress it only when a later checkpoint is on disk",
-        path.native());
+bool Outputs::is_displaced(const Path& path, const File& file) const {
+  if (waived_.contains(path) || file.identity.inode == 0) return false;
+  if (file.identity == identity_of(path)) return file.can_cut && length_of(path) < file.mark.length;
+  // FUSE may number a closed file anew.
+  return file.mark.length == 0 || file.mark.tail == 0 || !is_intact(path, {}, file.mark);
+}
+
+OutputMoves& Outputs::moves() {
+  // A run that leaves no checkpoint must hand its list to the next one with that folder and name.
+  const std::uint64_t key = owner_.home != 0 ? owner_.home : owner_.lineage;
+  if (!moves_) moves_.emplace(folder_, fmt::format("{:016x}-{}", key, owner_.rank));
+  return *moves_;
+}
+
+std::string Outputs::find_obstacle(const Path& from, const Path& to) {
+  const std::scoped_lock lock(mutex_);
+  if (!has_begun_) return "it must come after the restore, which undoes an earlier attempt's";
+  if (is_within(folder_, from) || is_within(moves().folder(), from))
+    return from.native() + " holds the working folder";
+  if (!to.empty()) {
+    if (!fs::exists(from)) return "cannot find " + from.native();
+    if (!fs::is_directory(to.parent_path())) return "cannot find " + to.parent_path().native();
+    if (is_within(to, from)) return fmt::format("{} is within {}", to.native(), from.native());
+    if (fs::is_directory(to) || (fs::is_directory(from) && fs::exists(to)))
+      return to.native() + " is in the way";
+    if (look_at(from.parent_path()).st_dev != look_at(to.parent_path()).st_dev)
+      return to.native() + " is on another file system. Copy it, and call remove_output";
+  }
+  for (const Path& top : {from, to}) {
+    if (std::ranges::count(top, ".landfall") > 0) return top.native() + " is Landfall's own";
+    if (!fs::exists(top)) continue;
+    if (!fs::is_directory(top) && !fs::is_regular_file(top))
+      return top.native() + " is neither a file nor a folder";
+    for (const OpenFile& open : list_open_files()) {
+      if (const Path path = path_of(open.descriptor); open.is_output && is_within(path, top))
+        return path.native() + " is open for writing. Close it first";
+    }
+    // Each rank undoes its own moves, and waits for no other.
+    for (const Path& path : files_at(top)) {
+      const OutputOwner other = read_note(path).last.owner;
+      if (other.lineage == owner_.lineage && other.rank != owner_.rank)
+        return fmt::format("{} belongs to rank {}", path.native(), other.rank);
+    }
+  }
+  return {};
+}
+
+std::map<Path, Outputs::File> Outputs::take_files(const Path& top, bool goes_on) {
+  // What goes on under another name is registered first, so that an undo can cut it back.
+  for (const Saved& saved : std::vector(saved_)) {
+    const Path path = is_within(saved.absolute, top) ? Path(saved.absolute) : path_here(saved);
+    if (!is_within(path, top)) continue;
+    if (goes_on && fs::exists(path)) files_[path].can_cut = saved.can_cut;
+    if (!files_.contains(path)) take_saved(path);
+  }
+  if (goes_on && fs::is_regular_file(top)) files_.try_emplace(top);
+  std::map<Path, File> taken;
+  for (auto& [path, file] : files_) {
+    if (!is_within(path, top)) continue;
+    if (!file.is_settled) settle(path, file, Moment::registration);
+    if (can_return_) require_owner(path, owner_);
+    if (can_return_ && is_displaced(path, file) && (file.is_in_use || (goes_on && path == top)))
+      refuse_moved(path);
+    // The next checkpoint will not find it by this name.
+    if (can_return_ && goes_on && fs::exists(path)) sync_closed(path);
+    taken.emplace(path, file);
+  }
+  std::erase_if(files_, [&](const auto& each) { return taken.contains(each.first); });
+  return taken;
+}
+
+void Outputs::move(const Path& from, const Path& to) {
+  const std::scoped_lock lock(mutex_);
+  if (can_return_) moves().take_over({owner_, joined_});
+  // If the program has shifted it away by itself, a restart would do that again.
+  if (can_return_ && files_.contains(to) && is_displaced(to, files_[to])) refuse_moved(to);
+  if (const auto saved = take_saved(to);
+      saved && !is_intact(to, read_note(to).last.file, saved->mark))
+    refuse_damaged(to, saved->mark.length);
+  std::map<Path, File> taken = take_files(from, !to.empty());
+  const auto renamed = [&](const Path& path) {
+    return path == from ? to : to / path.lexically_relative(from);
+  };
+  std::map<Path, File> replaced = to.empty() ? std::map<Path, File>() : take_files(to, false);
+  if (!can_return_) {
+    ++unlisted_moves_;
+    to.empty() ? void(fs::remove_all(from)) : fs::rename(from, to);
+  } else if (to.empty()) {
+    if (!fs::is_directory(from)) moves_->remove(note_of(from), from);
+    moves_->remove(from, from);
+  } else {
+    for (const auto& [path, file] : taken) moves_->remove(note_of(path), from);
+    if (fs::exists(to)) moves_->remove(to, to);
+    moves_->move(from, to);
+    // A file of the program's never ends the list, where an undo could not tell that it is missing.
+    moves_->remove(note_of(to), to);
+  }
+  for (const auto& [path, old] : taken) {
+    if (to.empty() || !fs::exists(renamed(path))) continue;
+    const Path next = renamed(path);
+    if (can_return_ && next != to) moves_->remove(note_of(next), to);
+    File& file = files_[next];
+    file.can_cut = old.can_cut;
+    settle(next, file, Moment::checkpoint);
+    file.mark = {file.first, file.can_cut ? tail_of(next, file.first) : 0};
+    file.synced = look_at(next);
+  }
+  // A path is registered once, for all files that come to stand there.
+  if (replaced[to].is_by_path && files_.contains(to)) files_[to].is_by_path = true;
+  if (taken[from].is_by_path) add(from, std::nullopt);
+}
+
+void Outputs::release(std::uint64_t step, std::optional<std::uint64_t> safe) {
+  const std::scoped_lock lock(mutex_);
+  if (!moves_ || moves_->count() == 0) return;
+  const auto found =
+      std::ranges::find_if(counts_, [&](const auto& each) { return each.first == safe; });
+  if (found != counts_.end()) {
+    // The disk keeps the checkpoint before too, in case the newest is damaged.
+    if (has_safe_ && found != counts_.begin()) moves_->release(counts_.front().second);
+    counts_.erase(counts_.begin(), found);
+    has_safe_ = true;
+  }
+  counts_.emplace_back(step, moves_->count());
+}
+
+void Outputs::undo_moves(std::optional<std::uint64_t> count) {
+  if (!moves().is_on_disk() && count.value_or(0) == 0) return;
+  std::map<Path, FileId> open;
+  for (const OpenFile& each : list_open_files()) {
+    const Path path = path_of(each.descriptor);
+    if (each.is_output && id_of(look_at(path)) == each.id) open[path] = each.id;
+  }
+  moves_->undo({owner_, joined_}, count);
+  for (const auto& [path, before] : open) {
+    if (id_of(look_at(path)) == before) continue;
+    fs::create_directories(path.parent_path());
+    open_as(path, O_RDONLY | O_CREAT);
+    reposition(path, before, length_of(path), true);
+    swapped_.insert(path);
   }
 }
 
@@ -256,10 +394,11 @@ void Outputs::finish() {
   const std::scoped_lock lock(mutex_);
   flush_if(&OutputWriter::can_cut);
   for (auto& [path, file] : files_) {
-    if (!file.is_active || owner_.home == 0) continue;
+    OutputNote note = file.is_active && owner_.home != 0 ? read_note(path) : OutputNote();
+    if (note.stays.empty()) continue;
     require_owner(path, owner_);
-    file.note.last.has_left = 1;
-    write_note(path, file.note);
+    note.last.has_left = 1;
+    write_note(path, note);
   }
   if (can_return_ && !files_.empty()) measure();
   presences_.clear();
@@ -268,37 +407,47 @@ void Outputs::finish() {
 Fields Outputs::measure() {
   const std::scoped_lock lock(mutex_);
   has_begun_ = true;
-  if (files_.empty() && saved_.empty() && owner_.home == 0) return {};
+  const std::uint64_t count = moves().count() + unlisted_moves_;
+  if (!has_files() && owner_.home == 0 && count == 0) return {};
   const std::vector<OpenFile> open = list_files_of(writers_);
-  Fields fields{std::to_string(owner_.lineage)};
+  Fields fields = fields_of(owner_.lineage, owner_.home, origin_, moves_->folder().native(),
+                            moves_->name(), count);
   const auto save = [&](const Saved& each) {
-    fields.insert(fields.end(), {each.absolute, each.relative});
-    for (const std::uint64_t number : {each.mark.length, each.mark.stay, each.mark.tail})
-      fields.push_back(std::to_string(number));
-    fields.insert(fields.end(), {each.is_active ? "1" : "0", each.can_cut ? "1" : "0"});
+    std::ranges::move(fields_of(each.absolute, each.relative, each.mark.length, each.mark.tail,
+                                each.is_active, each.can_cut),
+                      std::back_inserter(fields));
   };
   for (auto& [path, file] : files_) {
     if (!file.is_settled) settle(path, file, Moment::checkpoint);
     const struct stat now = look_at(path);
     const auto own = std::ranges::find(open, id_of(now), &OpenFile::id);
     const bool is_open = own != open.end();
-    file.is_active = is_open || (now.st_mode != 0 && version_of(now) != version_of(file.synced));
+    const bool has_changed = now.st_mode == 0 || version_of(now) != version_of(file.synced);
+    // Anybody may take a finished file away. It keeps its mark, so that its name is not used again.
+    const bool is_taken = can_return_ && has_changed && is_displaced(path, file);
+    if (is_taken && (file.is_in_use || (file.is_by_path && now.st_mode != 0))) {
+      require_owner(path, owner_);
+      refuse_moved(path);
+    }
+    file.is_active = !is_taken && now.st_mode != 0 && (is_open || has_changed);
+    file.is_in_use = file.is_active && (is_open || file.is_by_path);
     if (can_return_ && file.is_active) {
       // Closing another descriptor would end the program's locks.
       if (is_open) checked(::fdatasync(own->descriptor), "sync " + path.native());
       if (!is_open) sync_closed(path);
       if (id_of(now) != id_of(file.synced)) sync_path(path.parent_path());
     }
-    if (file.is_active || now.st_mode == 0 || file.mark.stay + 1 != file.note.stays.size()) {
-      follow(path, file);
+    if (file.is_active) {
       const auto length = static_cast<std::uint64_t>(now.st_size);
       const bool has_tail = file.can_cut && !(is_open && is_locked(own->descriptor));
-      file.mark = {length, file.note.stays.size() - 1, has_tail ? tail_of(path, length) : 0};
+      file.mark = {length, has_tail ? tail_of(path, length) : 0};
+      file.identity = identity_of(path);
+      file.synced = now;
     }
-    file.synced = now;
-    file.was_open = is_open;
-    if (file.can_cut || is_open)
-      save({path, path.lexically_relative(folder_), file.mark, file.is_active, file.can_cut});
+    // One that cannot be cut may have shrunk by the time that it is opened again.
+    const bool has_mark = file.can_cut || is_open;
+    save({path, path.lexically_relative(folder_), has_mark ? file.mark : OutputMark(),
+          has_mark && file.is_active, file.can_cut});
   }
   std::ranges::for_each(saved_, save);
   return fields;
@@ -344,7 +493,7 @@ void Outputs::rewind(std::optional<std::uint64_t> step, const Fields& fields) {
   const std::scoped_lock lock(mutex_);
   // So that a file's time shows any write from now on, however quick the start was.
   if (!step && can_return_) std::this_thread::sleep_until(joined_ + 3 * kFileTick);
-  has_begun_ = true;
+  const bool is_first = !std::exchange(has_begun_, true);
   saved_.clear();
   if (!fields.empty()) {
     owner_.lineage = std::stoull(fields[0]);
@@ -352,10 +501,20 @@ void Outputs::rewind(std::optional<std::uint64_t> step, const Fields& fields) {
     owner_.is_upgraded = 1;
     owner_.lineage = hash_of(owner_.home, *step);
   }
-  for (std::size_t at = 1; at + 6 < fields.size(); at += 7) {
-    const auto number = [&](std::size_t next) { return std::stoull(fields[at + next]); };
-    saved_.push_back({fields[at], fields[at + 1], OutputMark{number(2), number(3), number(4)},
-                      number(5) != 0, number(6) != 0});
+  const std::uint64_t count = fields.size() < kRunFields ? 0 : number_at(fields, 5);
+  if (is_first && fields.size() >= kRunFields) {
+    origin_ = number_at(fields, 2);
+    // A shift may have another working folder. A copy of the run has other checkpoints too.
+    const bool stays = number_at(fields, 1) == owner_.home && fs::exists(fields[3]);
+    moves_.emplace(stays ? Path(fields[3]) : folder_, fields[4]);
+  }
+  if (is_first && can_return_) undo_moves(step ? std::optional(count) : std::nullopt);
+  if (step && count != moves().count() + unlisted_moves_)
+    throw Error(Code::startup, "has renamed or removed output, which only a restart can undo");
+  for (std::size_t at = kRunFields; at + kFileFields <= fields.size(); at += kFileFields) {
+    const auto number = [&](std::size_t next) { return number_at(fields, at + next); };
+    saved_.push_back(
+        {fields[at], fields[at + 1], {number(2), number(3)}, number(4) != 0, number(5) != 0});
   }
   const std::vector<Path> unopened = can_return_ ? recall() : std::vector<Path>();
   for (auto& [path, file] : files_) {
@@ -370,22 +529,18 @@ void Outputs::rewind(std::optional<std::uint64_t> step, const Fields& fields) {
     file.is_recalled = true;
     file.synced = look_at(path);
   }
-  for (Saved& each : saved_) {
-    const Path path = (folder_ / each.relative).lexically_normal();
-    each.is_active = false;
-    if (length_of(path) >= each.mark.length) each.restored = identity_of(path);
-  }
+  for (Saved& each : saved_) each.is_active = false;
 }
 
 std::vector<Path> Outputs::recall() {
   std::vector<Path> unopened;
   const std::vector<OpenFile> open = list_open_files();
   for (const Saved& saved : saved_) {
-    const Path path = (folder_ / saved.relative).lexically_normal();
+    const Path path = path_here(saved);
     if (files_.contains(path) && files_[path].is_settled) continue;
     const OutputNote note = read_note(path);
     const OutputOwner last = note.last.owner;
-    if (note.stays.empty() ? std::filesystem::exists(path)
+    if (note.stays.empty() ? fs::exists(path)
                            : last.lineage == owner_.lineage && last.has_lost_notes)
       owner_.has_lost_notes = 1;
     // A copy of the checkpoint may go on in other files, and must leave these alone.
@@ -393,40 +548,32 @@ std::vector<Path> Outputs::recall() {
         last.job == owner_.job || waived_.contains(path))
       continue;
     // A run that has stopped in good order may be done with it, and its script may have moved it.
-    const bool is_done = !saved.is_active || (note.last.has_left && last.run != owner_.run);
-    if (is_done && note.stays.size() <= saved.mark.stay + 1) continue;
+    if (!saved.is_active || (note.last.has_left && last.run != owner_.run)) continue;
     // The stream of one that is open must learn of the cut, which so waits for its registering.
     if (files_.contains(path) || std::ranges::count(open, id_of(look_at(path)), &OpenFile::id) > 0)
       continue;
     require_heir(path, note.last, owner_, 0, 0);
-    put_back(path, folder_, note.stays, saved.mark, owner_);
-    if (!is_intact(path, note.stays, saved.mark)) continue;
+    if (!is_intact(path, note.last.file, saved.mark)) continue;
     files_[path].can_cut = saved.can_cut;
     unopened.push_back(path);
   }
   return unopened;
 }
 
-void Outputs::go_back(const Path& path, File& file, const std::optional<OutputMark>& saved) {
-  const FileId before = id_of(look_at(path));
-  flush_if([&](const OutputWriter& writer) { return writer.file == before; });
-  follow(path, file);
-  const OutputMark mark = saved.value_or(file.first);
-  std::vector<Stay>& stays = file.note.stays;
-  const bool has_moved = put_back(path, folder_, stays, mark, owner_);
-  if (!is_intact(path, stays, mark)) {
+void Outputs::go_back(const Path& path, File& file, const std::optional<Saved>& saved) {
+  const FileId id = id_of(look_at(path));
+  flush_if([&](const OutputWriter& writer) { return writer.file == id; });
+  const OutputMark mark = saved ? saved->mark : OutputMark{file.first};
+  if (!is_intact(path, file.identity, mark)) {
     // A file that is closed may have been put away.
-    if (saved && std::ranges::count(writers_, before, &OutputWriter::file) > 0)
+    if (saved && std::ranges::count(writers_, id, &OutputWriter::file) > 0)
       refuse_damaged(path, mark.length);
     return;
   }
-  if (!has_moved && length_of(path) == mark.length) return;
+  if (length_of(path) == mark.length) return;
   checked(::truncate(path.c_str(), static_cast<off_t>(mark.length)), "cut back " + path.native());
-  reposition(path, before, mark.length, true);
-  stays.resize(mark.stay + 1);
-  stays.back().file = identity_of(path);
+  reposition(path, id, mark.length, true);
   file.mark = mark;
-  if (can_return_) write_note(path, file.note);
 }
 
 }  // namespace landfall

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "bootstrap/fields.hpp"
-#include "checkpoint/output_cut.hpp"
+#include "checkpoint/output_moves.hpp"
 #include "checkpoint/output_writer.hpp"
 #include "landfall/job.hpp"
 
@@ -23,6 +23,13 @@ class Outputs {
   /// `path` is canonical. `writer` is missing for a file that is never open at a checkpoint.
   void add(const Path& path, std::optional<OutputWriter> writer);
   void waive(const Path& path);
+  /// Why move() must not be called, or nothing. Without `to`, it removes `from`.
+  std::string find_obstacle(const Path& from, const Path& to);
+  void move(const Path& from, const Path& to);
+  /// Before the checkpoint of `step`. That of `safe` is the newest which no fault can take.
+  void release(std::uint64_t step, std::optional<std::uint64_t> safe);
+  /// Whether measure() has more to keep than the run's identity, which is its first field.
+  bool has_files();
 
   void flush();
   /// At a job's end. It leaves out the hooks of files that cannot be cut, whose library may have
@@ -42,15 +49,15 @@ class Outputs {
  private:
   struct File {
     bool can_cut = true;
-    bool is_next = false;  ///< This attempt has put the checkpoint's file away, and begun another.
+    bool is_by_path = false;  ///< The program opens it again without a word.
     bool is_settled = false;  ///< What earlier attempts wrote has been dealt with.
-    OutputNote note;
-    OutputMark first;          ///< As it was settled.
+    FileIdentity identity;
+    std::uint64_t first = 0;   ///< Its length as it was settled.
     OutputMark mark;           ///< In the last checkpoint.
     bool is_recalled = false;  ///< The restore has cut it back, and it is not registered yet.
     struct stat synced {};
-    bool was_open = false;   ///< At the last checkpoint.
-    bool is_active = false;  ///< It was open then, or had changed.
+    bool is_active = false;  ///< It was open at the last checkpoint, or had changed.
+    bool is_in_use = false;  ///< No checkpoint has seen it finished, so it must stay.
   };
   struct Saved {
     std::string absolute;
@@ -58,20 +65,24 @@ class Outputs {
     OutputMark mark;
     bool is_active = false;
     bool can_cut = true;
-    FileIdentity restored{};  ///< What stood at the path as the restore ended.
   };
   enum class Moment { restore, registration, checkpoint };
 
+  Path path_here(const Saved& saved) const;
   /// Takes it out of `saved_`.
-  std::optional<OutputMark> take_saved(const Path& path);
+  std::optional<Saved> take_saved(const Path& path);
   void settle(const Path& path, File& file, Moment moment);
-  /// Notes it if another file has come to stand at `path`.
-  void follow(const Path& path, File& file);
+  /// Whether the file has left `path`, or lost bytes of the last checkpoint.
+  bool is_displaced(const Path& path, const File& file) const;
+  /// Takes what is known at `top` or below it out of `files_` and `saved_`.
+  std::map<Path, File> take_files(const Path& top, bool goes_on);
+  OutputMoves& moves();
+  void undo_moves(std::optional<std::uint64_t> count);
   /// Adds and gives the checkpoint's files that were in use, and are not open yet. The program may
   /// write or rename them before it registers them.
   std::vector<Path> recall();
   /// For a restore within the attempt.
-  void go_back(const Path& path, File& file, const std::optional<OutputMark>& saved);
+  void go_back(const Path& path, File& file, const std::optional<Saved>& saved);
   /// Lets the writers of what was `before` go on at the `end` of `path`. They stay where they are
   /// without one, or if they are not so far and need not be.
   void reposition(const Path& path, FileId before, std::optional<std::uint64_t> end, bool is_exact);
@@ -83,7 +94,14 @@ class Outputs {
   OutputOwner owner_;
   bool can_return_ = false;
   bool has_begun_ = false;  ///< With a restore or a checkpoint.
-  bool has_warned_ = false;
+  std::uint64_t here_ = identify_folder();
+  std::uint64_t origin_ = here_;  ///< The working folder in which the lineage began.
+  std::optional<OutputMoves> moves_;
+  std::uint64_t unlisted_moves_ = 0;  ///< Of a job that cannot return.
+  /// The steps of checkpoints, with their counts of moves. The first is safe, if `has_safe_`.
+  std::deque<std::pair<std::uint64_t, std::uint64_t>> counts_;
+  bool has_safe_ = false;
+  std::set<Path> swapped_;  ///< Open as an undo put another file there.
   std::map<Path, File> files_;
   std::map<Path, Fd> presences_;  ///< By folder.
   std::vector<OutputWriter> writers_;
@@ -91,6 +109,7 @@ class Outputs {
   std::set<Path> waived_;
 
   static Path path_of_folder();
+  static std::uint64_t identify_folder();
 };
 
 }  // namespace landfall

@@ -5,7 +5,8 @@ add_restart_tests(deputies Variables Receipts Causes)
 
 add_executable(output_rank output_rank.cpp)
 target_link_libraries(output_rank PRIVATE landfall fmt::fmt)
-add_restart_tests(registered Restarts Renames Losses Refusals Folders PowerCuts Replacements)
+add_restart_tests(registered Restarts Renames CutRenames OwnRenames Losses Refusals Folders PowerCuts
+                  Replacements)
 add_restart_tests(new_launchers AllNew)
 set_tests_properties(restart.new_launchers.AllNew PROPERTIES LABELS no-sanitizer)
 
@@ -13,6 +14,13 @@ add_executable(campaign_rank campaign_rank.c)
 target_compile_definitions(campaign_rank PRIVATE _GNU_SOURCE)
 target_link_libraries(campaign_rank PRIVATE landfall)
 add_restart_tests(campaign Campaign)
+if(LANDFALL_FORTRAN)
+  target_sources(campaign_rank PRIVATE campaign_unit.f90)
+  target_compile_definitions(campaign_rank PRIVATE HAS_UNIT)
+  target_link_libraries(campaign_rank PRIVATE landfall_fortran)
+  set_target_properties(campaign_rank PROPERTIES LINKER_LANGUAGE C)
+  set_property(TEST restart.campaign.Campaign APPEND PROPERTY ENVIRONMENT HAS_UNIT=1)
+endif()
 set_tests_properties(restart.campaign.Campaign PROPERTIES LABELS no-sanitizer TIMEOUT 900)
 
 add_executable(series_rank series_rank.c)

@@ -1,7 +1,8 @@
 /* The model of test_campaign.py. It works in shifts, handles SIGTERM as the manual advises, appends
-   to a series, and writes its result in three parts after leaving. At each moment it looks for a
-   trap. */
+   to a series, shifts a log, writes a file in place, and writes its result in three parts after
+   leaving. At each moment it looks for a trap. */
 
+#include <fcntl.h>
 #include <landfall/landfall.h>
 #include <signal.h>
 #include <stdbool.h>
@@ -72,6 +73,42 @@ static FILE* open_series(lf_job* job) {
   return series;
 }
 
+/* Appends to log.RANK. At a month's end that becomes log.RANK.1, which becomes log.RANK.2. */
+static void write_log(lf_job* job, uint64_t step, uint64_t sum, bool ends_month) {
+  static FILE* log = NULL;
+  char* names[3];
+  for (int age = 0; age < 3; ++age) {
+    if (asprintf(&names[age], age == 0 ? "log.%d" : "log.%d.%d", lf_rank(job), age) < 0) abort();
+  }
+  if (log == NULL) check(lf_register_output(job, log = fopen(names[0], "a")));
+  fprintf(log, "step %lu sum %lu\n", step, sum);
+  if (ends_month) {
+    if (fclose(log) != 0) abort();
+    log = NULL;
+    if (access(names[1], F_OK) == 0) check(lf_rename_output(job, names[1], names[2]));
+    check(lf_rename_output(job, names[0], names[1]));
+  }
+  for (int age = 0; age < 3; ++age) free(names[age]);
+}
+
+static int flush_stream(void* stream) { return fflush(stream); }
+
+/* Puts the sum at its step's place in placed.RANK. */
+static void write_in_place(lf_job* job, uint64_t step, uint64_t sum) {
+  static FILE* placed = NULL;
+  if (placed == NULL) {
+    char* name = NULL;
+    if (asprintf(&name, "placed.%d", lf_rank(job)) < 0) abort();
+    placed = fdopen(open(name, O_WRONLY | O_CREAT, 0666), "w");
+    check(lf_register_uncut_output(job, name, flush_stream, placed));
+    free(name);
+  }
+  if (fseek(placed, (long)(step - 1) * 21, SEEK_SET) != 0) abort();
+  fprintf(placed, "%20lu\n", sum);
+}
+
+void write_unit(lf_job* job, uint64_t step, uint64_t sum, bool ends_month);
+
 int main(void) {
   signal(SIGTERM, note_signal);
   atexit(end_result);
@@ -94,6 +131,12 @@ int main(void) {
     check(lf_allreduce(lf_world(job), &sum, 1, LF_U64, LF_SUM));
     if (speaks) printf("step %lu sum %lu\n", step, sum);
     fprintf(series, "step %lu sum %lu\n", step, sum);
+    const bool ends_month = step % kShift == 2; /* So the trap in the checkpoint comes next. */
+    write_log(job, step, sum, ends_month);
+    write_in_place(job, step, sum);
+#ifdef HAS_UNIT
+    write_unit(job, step, sum, ends_month);
+#endif
     stops = is_told || step % kShift == 0;
     check(lf_allreduce(lf_world(job), &stops, 1, LF_I32, LF_MAX));
     check(lf_checkpoint(job, step, &state, 1));

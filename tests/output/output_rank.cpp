@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -19,6 +20,8 @@
 namespace {
 
 using Text = const std::string&;
+
+int syncs_to_live = 0;
 
 /// One of the ways to write a file.
 struct File {
@@ -97,6 +100,14 @@ void open_what_is_no_output() {
   ::open("/proc/self/exe", O_RDONLY);
 }
 
+/// Turns out into out.1, that into out.2, and so on up to `kept`.
+void shift(landfall::Job& job, int kept) {
+  for (int number = kept - 1; number >= 0; --number) {
+    const std::string name = number == 0 ? "out" : fmt::format("out.{}", number);
+    if (std::filesystem::exists(name)) job.rename_output(name, fmt::format("out.{}", number + 1));
+  }
+}
+
 /// Writes steps up to 100, and puts its file away every `days`. A checkpoint comes every 10.
 void write_months(landfall::Job& job, std::uint64_t step, Text style, std::uint64_t days,
                   std::uint64_t fatal) {
@@ -108,10 +119,13 @@ void write_months(landfall::Job& job, std::uint64_t step, Text style, std::uint6
     file.reset();
     std::uint64_t month = style == "first_free" ? 0 : (day - 1) / days;
     const auto archive = [&] {
-      return fmt::format("{}m{:03}", style == "moved" ? "a/" : "", month);
+      if (style == "timed")
+        return fmt::format("m{:020}", std::chrono::steady_clock::now().time_since_epoch().count());
+      return fmt::format("{}m{:03}", style == "moved" ? ".a/" : "", month);
     };
     while (style == "first_free" && std::filesystem::exists(archive())) ++month;
-    std::filesystem::rename(name(day), archive());
+    if (style == "shifted") return shift(job, 3);
+    job.rename_output(name(day), archive());
     if (style == "both_names") job.register_output(archive());
   };
   if (style == "by_path") job.register_output("out");
@@ -132,6 +146,12 @@ void write_months(landfall::Job& job, std::uint64_t step, Text style, std::uint6
 }
 
 }  // namespace
+
+/// Each change that the library makes on disk is followed by this call.
+extern "C" [[gnu::visibility("default")]] int fsync(int descriptor) {  // NOLINT: unistd.h's names.
+  if (syncs_to_live > 0 && --syncs_to_live == 0) std::raise(SIGKILL);
+  return static_cast<int>(::syscall(SYS_fsync, descriptor));
+}
 
 int main(int count, char** words) try {
   std::unique_ptr<File> file;  // It outlives the Job, unless a step closes it.
@@ -176,6 +196,15 @@ int main(int count, char** words) try {
          const std::string to = take_suffix(from, ':');
          std::filesystem::rename(from, to);
        }},
+      {"rename_output",
+       [&](std::string from) {
+         const std::string to = take_suffix(from, ':');
+         job.rename_output(from, to);
+       }},
+      {"remove_output", [&](Text path) { job.remove_output(path); }},
+      {"shift", [&](Text kept) { shift(job, std::stoi(kept)); }},
+      {"die_in_sync", [&](Text number) { syncs_to_live = std::stoi(number); }},
+      {"mkdir", [&](Text path) { std::filesystem::create_directory(path); }},
       {"protect", [&](Text path) { ::chmod(path.c_str(), 0444); }},
       {"barrier", [&](Text) { job.world().barrier(); }},
       {"wait_for_disk", [&](Text) { std::puts(job.wait_for_disk() ? "on disk" : "not on disk"); }},

@@ -32,7 +32,21 @@ def series_to(last):
     return "".join(f"step {step} sum {sum_at(step)}\n" for step in range(1, last + 1))
 
 
+def other_files():
+    """What a rank's other output must be at the end. Its months end at steps 2, 7 and 12."""
+    last = series_to(12).removeprefix(series_to(7))
+    files = {"log.{}.1": last, "log.{}.2": series_to(7).removeprefix(series_to(2)),
+             "placed.{}": "".join(f"{sum_at(step):20}\n" for step in range(1, STEPS + 1))}
+    if "HAS_UNIT" in os.environ:
+        files["month.{}.1"] = last
+    return {name.format(rank): text for name, text in files.items() for rank in range(RANKS)}
+
+
 class Campaign(HostsTest):
+    def find_others(self):
+        return {file for kind in ("log", "placed", "month")
+                for file in self.folder.glob(f"{kind}.[0-9]*")}
+
     def signal_all(self, pids, *numbers):
         for number in numbers:
             for pid in pids:
@@ -112,6 +126,7 @@ class Campaign(HostsTest):
         for count in range(FAULTY_ALLOCATIONS + STEPS // SHIFT + 1):
             plan = self.draw(chance, kept) if count < FAULTY_ALLOCATIONS else []
             set_aside = set(self.folder.glob("series.?.*"))
+            others = self.find_others()
             job, struck = self.allocate(disk, plan)
             print(f"seed {seed}: status {job.finish()} after {struck}", flush=True)
             told = f"\nafter {struck}:\n{job.text}"
@@ -131,6 +146,10 @@ class Campaign(HostsTest):
                 self.assertEqual(kept, 0, f"a needless {file.name}" + told)
                 self.assertTrue(series_to(STEPS).startswith(file.read_text()),
                                 f"a wrong {file.name}" + told)
+            for file in self.find_others() - others:
+                if ".cut-" in file.name:
+                    self.assertEqual(kept, 0, f"a needless {file.name}" + told)
+                    file.unlink()
             series = [file.read_text() for file in self.folder.glob("series.?")]
             self.assertTrue(kept == 0 or len(series) == RANKS, "a missing series" + told)
             for text in series:
@@ -146,6 +165,8 @@ class Campaign(HostsTest):
                 self.assertEqual(results, [f"sum {sum_at(STEPS)} end\n"] * RANKS,
                                  "finished without its results" + told)
                 self.assertEqual(series, [series_to(STEPS)] * RANKS, "a short series" + told)
+                self.assertEqual({file.name: file.read_text() for file in self.find_others()},
+                                 other_files(), "wrong files" + told)
                 self.assertNotEqual(job.finish(), STOPPED, "stopped, and marked" + told)
                 return
             self.assertNotEqual(job.finish(), 0, "status 0 without a mark" + told)
@@ -160,7 +181,8 @@ class Campaign(HostsTest):
         for seed in range(first, last + 1):
             disk = tempfile.mkdtemp(dir="/dev/shm")  # A crowded machine's disk may stall.
             self.addCleanup(shutil.rmtree, disk)
-            for file in [*self.folder.glob("result.*"), *self.folder.glob("series.*")]:
+            for file in [*self.folder.glob("result.*"), *self.folder.glob("series.*"),
+                         *self.find_others()]:
                 file.unlink()
             self.run_to_the_end(seed, disk)
 

@@ -1,5 +1,7 @@
 """Registered files have each record once and whole, and others refuse the checkpoint."""
 
+import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -54,11 +56,10 @@ class Restarts(OutputTest):
         self.gives(f"restore open=a:out register save#0 put={line} kill#0", line + "\n")
 
     def test_before_the_first_checkpoint_keep_older_data_and_one_header(self):
-        for start in ("restore {0} register put=header#0 put=header#1",
-                      "{0} put=header flush register restore", "{0} register put=header restore"):
+        for start in "restore {0} register", "{0} register restore":
             with self.subTest(start):
                 (self.folder / "out").write_text("older\n")
-                self.gives(start.format("open=ofstream:out") +
+                self.gives(start.format("open=ofstream:out") + " put=header#0 put=header#1"
                            " run_to=50 flush kill#0 run_to=150 flush kill#1",
                            "older\nheader\n" + series(150), restarts=2)
 
@@ -119,8 +120,13 @@ class Restarts(OutputTest):
 
 class Renames(OutputTest):
     def months(self):
-        names = sorted([*self.folder.glob("m*"), *self.folder.glob("a/m*")])
+        names = sorted([*self.folder.glob("m*"), *self.folder.glob(".a/m*")])
+        names += sorted(self.folder.glob("out.*"), key=lambda path: -int(path.suffix[1:]))
         return "".join(path.read_text() for path in [*names, *self.folder.glob("out")])
+
+    def assert_whole(self, style, days, older=""):
+        dropped = older + series((99 // days - 2) * days) if style == "shifted" else ""
+        self.assertEqual(dropped + self.months(), older + series(100))
 
     def check(self, style):
         top = self.folder
@@ -128,15 +134,13 @@ class Renames(OutputTest):
         for days, kills in (3, (8, 19, 18)), (8, (19, 16, 40)), (25, (27, 50, 57)), (10, (27, 30)):
             with self.subTest(days=days):
                 self.folder = top / str(days)
-                (self.folder / "a").mkdir(parents=True)
+                (self.folder / ".a").mkdir(parents=True)
                 deaths = " ".join(f"die_at={step}#{at}" for at, step in enumerate(kills))
                 text = self.succeeds(
                     self.model(f"restore {deaths} months={style}:{days}", "--max-restarts 3"))
                 self.assertIn(f"restart {len(kills)} of", text)
-                self.assertNotIn("is gone", text)
-                self.assertEqual(self.months(), series(100))
-                if style != "by_path":
-                    self.assertEqual(list(self.folder.glob("*.cut-*")), [])
+                self.assertEqual(list(self.folder.glob("*.cut-*")), [])
+                self.assert_whole(style, days)
 
     def test_a_file_that_is_rotated(self):
         self.check("rotated")
@@ -144,8 +148,14 @@ class Renames(OutputTest):
     def test_to_the_first_free_name(self):
         self.check("first_free")
 
-    def test_to_another_folder(self):
+    def test_to_the_time(self):
+        self.check("timed")
+
+    def test_to_a_hidden_folder(self):
         self.check("moved")
+
+    def test_files_that_are_shifted(self):
+        self.check("shifted")
 
     def test_before_the_restart_has_registered_it(self):
         self.check("brief")
@@ -159,47 +169,197 @@ class Renames(OutputTest):
     def test_a_part_that_is_renamed_when_whole(self):
         self.check("part")
 
+    def test_a_run_that_left_no_checkpoint(self):
+        for style in "first_free", "timed", "shifted":
+            with self.subTest(style):
+                self.folder = self.folder / style
+                self.folder.mkdir()
+                (self.folder / "out").write_text("older\n")
+                self.fails(self.model(f"restore die_at=8 months={style}:3", WITH_FOLDER))
+                self.succeeds(self.model(f"restore months={style}:3", WITH_FOLDER))
+                aside = list(self.folder.glob("out.cut-*"))
+                self.assertEqual(sorted(path.read_text() for path in aside),
+                                 ["1\n2\n3\n", "4\n5\n6\n", "7\n8\n"])
+                for path in aside:
+                    path.unlink()
+                self.assert_whole(style, 3, "older\n")
+
+    def test_a_run_that_is_begun_again_leaves_the_last_ones_names(self):
+        steps = "restore open=a:out register put=1 close rename_output=out:{}"
+        self.succeeds(self.model(steps.format("first") + " save wait_for_disk" * 3, WITH_FOLDER))
+        shutil.rmtree(self.folder / "saved")
+        self.succeeds(self.model(steps.format("second"), WITH_FOLDER))
+        self.assertEqual([self.read("first"), self.read("second")], ["1\n"] * 2)
+
+    def test_a_copy_of_the_run_undoes_its_own(self):
+        self.fails(self.model("restore die_at=28 months=shifted:3", WITH_FOLDER))
+        before, first, copy = self.months(), self.folder, self.folder / "copy"
+        shutil.copytree(first, copy, ignore=shutil.ignore_patterns("copy"))
+        shutil.copytree(first / "saved", first / "branch")
+        self.fails(self.model("restore", "--job sea --checkpoint-dir branch"), "another folder")
+        self.folder = copy
+        self.succeeds(self.model("restore months=shifted:3", WITH_FOLDER))
+        self.assert_whole("shifted", 3)
+        self.folder = first
+        self.assertEqual(self.months(), before)
+
     def test_a_file_that_cannot_be_cut_is_back_before_it_is_opened(self):
-        self.gives("restore open=uncut:out register put=1#0 save#0 rename=done#0 kill#0 put=2",
-                   "1\n2\n")
+        self.gives("restore open=uncut:out register put=1#0 save#0 close#0 "
+                   "rename_output=out:done#0 kill#0 put=2", "1\n2\n")
+
+    def test_one_that_was_opened_too_early_takes_another_restart(self):
+        self.gives("open=uncut:out register restore put=1#0 save#0 close#0 "
+                   "rename_output=out:done#0 kill#0 put=2", "1\n2\n", restarts=2)
+
+    def test_a_closed_one_is_not_cut_as_it_is_renamed(self):
+        self.gives("restore open=uncut:out#0 register#0 put=1#0 close save#0 kill#0 "
+                   "rename_output=out:done", "1\n", "done")
 
     def test_a_file_that_is_opened_before_the_restore(self):
-        self.gives("open=a:out register restore run_to=150 rename=old open=a:out register put=new "
-                   "flush kill#0", series(150), "old")
-        self.assertEqual(self.read(), "new\n")
+        for start in "register restore", "restore register":
+            with self.subTest(start):
+                self.gives(f"open=a:out {start} run_to=150 close rename_output=out:old open=a:out "
+                           "register put=new flush kill#0", series(150), "old")
+                self.assertEqual(self.read(), "new\n")
+                (self.folder / "out").unlink()
 
-    def test_an_attempts_own_rename_is_not_undone(self):
-        self.gives("restore open=a:out#0 register#0 put=1#0 close#0 save#0 save#0 kill#0 "
-                   "move=out:old open=a:out register put=2 flush kill#1 save", "2\n", restarts=2)
-        self.assertEqual(self.read("old"), "1\n")
+    def test_a_late_rename(self):
+        self.gives("restore open=a:out#0 register#0 put=1#0 close#0 save#0 save#0 save#0 "
+                   "rename_output=out:old open=a:old register put=2 flush kill#0", "1\n2\n", "old")
 
-    def test_nor_is_that_of_the_next_shift(self):
-        for steps in ("open=a:out register put=1 save unfinished",
-                      "move=out:old open=a:out register put=2 save"):
+    def test_a_folder(self):
+        self.gives("restore mkdir=now open=a:now/out register run_to=150 close "
+                   "rename_output=now:old mkdir=now open=a:now/out register put=new flush kill#0 "
+                   "open=a:old/out register put=151 close save", series(151), "old/out")
+        self.assertEqual(self.read("now/out"), "new\n")
+
+    def test_a_removal(self):
+        for what in "now/out", "now":
+            with self.subTest(what):
+                self.gives(f"restore mkdir=now open=a:now/out register run_to=150 close "
+                           f"remove_output={what}#0 kill#0", series(150), "now/out")
+                shutil.rmtree(self.folder / "now")
+
+    def test_what_is_removed_takes_room_only_while_a_checkpoint_needs_it(self):
+        for options in "--max-restarts 1", WITH_FOLDER, "":
+            with self.subTest(options):
+                self.succeeds(self.model("restore open=a:out register put=1 close save "
+                                         "remove_output=out remove_output=out" +
+                                         " save wait_for_disk" * 3, options))
+                self.assertEqual([*self.folder.glob("out"), *self.folder.glob("*/.removed*")], [])
+
+    def test_the_older_checkpoint_on_disk_still_has_it(self):
+        self.fails(self.model("restore open=a:out register put=1 save wait_for_disk close "
+                              "remove_output=out save wait_for_disk kill", WITH_FOLDER))
+        shutil.rmtree(max(self.folder.glob("saved/sea/checkpoint-*")))
+        self.succeeds(self.model("restore open=a:out register put=2", WITH_FOLDER))
+        self.assertEqual(self.read(), "1\n2\n")
+
+    def test_the_next_shift_may_rename_the_last_ones_file(self):
+        for steps in ("open=a:out register put=1 save put=again unfinished",
+                      "rename_output=out:old open=a:out register put=2 save"):
             self.succeeds(self.model("restore " + steps, WITH_FOLDER))
         self.assertEqual((self.read("old"), self.read()), ("1\n", "2\n"))
 
-    def test_a_finished_files_folder_may_go(self):
+    def test_anybody_may_take_a_finished_file(self):
         (self.folder / "month").mkdir()
-        self.succeeds(self.model("restore open=a:month/out register put=1 close save save "
+        self.succeeds(self.model("restore open=a:month/out register put=1 close save "
                                  "remove=month save"))
 
     def test_a_file_that_was_made_read_only_since_is_written_again(self):
         self.gives("restore open=a:out register run_to=150 close protect=out#0 kill#0", series(150))
         self.assertTrue((self.folder / "out").stat().st_mode & 0o200)
 
-    def test_a_restore_within_an_attempt_undoes_it_too(self):
-        self.succeeds(self.model("open=a:out register run_to=150 rename=old open=a:out register "
-                                 "put=new restore run_to=200", ""))
-        self.assertEqual(self.read(), series(200))
+    def test_a_restore_within_an_attempt_leaves_it_to_a_restart(self):
+        self.gives("restore open=a:out register run_to=150 close rename_output=out:old restore#0",
+                   series(150), "old")
+        self.assertIn("only a restart can undo", self.started[-1].text)
+
+
+class CutRenames(OutputTest):
+    def test_a_kill_at_any_point_of_a_shift_or_its_undoing(self):
+        top = self.folder
+        for point in itertools.count(1):
+            self.folder = top / str(point)
+            self.folder.mkdir()
+            for number in 1, 2:
+                (self.folder / f"out.{number}").write_text(f"older {number}\n")
+            text = self.succeeds(self.model(
+                f"die_in_sync={point}#2 restore die_in_sync=0 open=a:out register run_to=150 close "
+                f"die_in_sync={point}#0 shift=2 die_in_sync=0 open=a:out register put=new flush "
+                "kill#1", "--max-restarts 3"))
+            if "restart 1 of" not in text:
+                break
+            self.assertEqual({path.name: path.read_text() for path in self.folder.glob("out*")},
+                             {"out": "new\n", "out.1": series(150), "out.2": "older 1\n"}, text)
+        self.assertGreater(point, 30)
+
+
+class OwnRenames(OutputTest):
+    """What a program does by itself is refused, and the files stay as it has left them."""
+
+    ADVICE = "`job.rename_output(from, to);`"
+
+    def test_by_whatever_comes_next(self):
+        for after in "save", "", "open=a:out register":
+            for before in "put=1", "put=1 save":
+                with self.subTest(before=before, after=after):
+                    self.is_refused(f"restore open=a:out register {before} close move=out:old "
+                                    + after, "/out renamed, removed or emptied", self.ADVICE)
+                    self.assertEqual(self.read("old"), "1\n")
+
+    def test_by_the_restart_if_a_kill_comes_first(self):
+        self.is_refused("restore open=a:out register run_to=150 close move=out:old kill",
+                        "put it back", self.ADVICE, restarts=1)
+        self.assertEqual(self.read("old"), series(150))
 
     def test_no_other_file_passes_for_one_that_is_gone(self):
         for name, replace in ("a", "remove=a open=a:a"), ("w", "open=w:w"):
             with self.subTest(replace):
-                text = self.is_refused(f"restore open=a:{name} register run_to=100 close {replace} "
-                                       f"register put={'x' * 500} flush kill", "put it back",
-                                       restarts=1)
-                self.assertIn(f"/{name} held at the last checkpoint is gone", text)
+                self.is_refused(f"restore open=a:{name} register run_to=100 close {replace} "
+                                f"register put={'x' * 500} flush kill", self.ADVICE)
+        self.is_refused(f"restore open=a:b register run_to=100 close remove=b open=a:b "
+                        f"put={'x' * 500} flush kill", "others at the checkpoint", restarts=1)
+
+    def test_also_long_after_the_file_was_closed(self):
+        self.is_refused("restore open=a:out register put=1 close save save move=out:old save "
+                        "open=a:out register", self.ADVICE)
+
+    def test_also_if_only_its_path_is_registered(self):
+        self.is_refused("restore register=out open=a:out put=1 close save save move=out:old "
+                        "open=a:out put=2 close save", self.ADVICE)
+
+    def test_also_a_shift_of_older_files(self):
+        month = "open=a:out register put=1 close rename_output=out:out.1 save"
+        self.is_refused(f"restore {month} move=out.1:out.2 {month}", "/out.1 renamed", self.ADVICE)
+
+    def test_a_restart_waits_for_what_was_taken_too_early(self):
+        steps = "restore open=a:out register run_to=150 wait_for_disk close rename_output=out:old"
+        self.fails(self.model(steps + " open=a:out register put=new flush kill", WITH_FOLDER))
+        (self.folder / "old").rename(self.folder / "tape")
+        for _ in range(2):
+            self.fails(self.model(steps, WITH_FOLDER), "/old is missing. Put it back")
+        (self.folder / "tape").rename(self.folder / "old")
+        self.succeeds(self.model(steps, WITH_FOLDER))
+        self.assertEqual(self.read("old"), series(150))
+
+    def test_a_bad_call_changes_nothing(self):
+        (self.folder / "folder").mkdir()
+        for steps, cause in (
+                ("rename_output=out:old", "must come after the restore"),
+                ("restore rename_output=none:old", "cannot find"),
+                ("restore rename_output=out:none/old", "cannot find"),
+                ("restore rename_output=out:folder", "is in the way"),
+                ("restore rename_output=folder:folder/old", "is within"),
+                ("restore rename_output=out:.landfall", "Landfall's own"),
+                ("restore remove_output=.", "holds the working folder"),
+                ("restore open=a:out@0 register@0 remove_output=out@0", "Close it first"),
+                ("restore open=a:out@0 register@0 close barrier remove_output=out@1",
+                 "belongs to rank 0")):
+            with self.subTest(steps):
+                (self.folder / "out").write_text("older\n")
+                self.fails(self.model(steps + " barrier", f"--nodes 2 {WITH_FOLDER}"), cause)
+                self.assertEqual(self.read(), "older\n")
 
 
 class Losses(OutputTest):
@@ -288,6 +448,12 @@ class Refusals(OutputTest):
             with self.subTest(steps):
                 self.is_refused(f"restore open=ofstream:{name} put=1 {steps}",
                                 f"/{name} after writing to it")
+
+    def test_hold_for_a_header_that_is_written_before_the_restore(self):
+        for name, steps in (("a", "put=1 flush register"), ("b", "put=1 register"),
+                            ("c", "register put=1 flush")):
+            with self.subTest(steps):
+                self.is_refused(f"open=ofstream:{name} {steps} restore", "before its restore")
 
     def test_hold_for_the_newcomer_at_a_running_jobs_file(self):
         steps = "restore open=a:out register run_to=150 touch=running await=refused run_to=200"
@@ -383,6 +549,19 @@ class Folders(OutputTest):
         self.succeeds(self.model(f"{self.MODEL} {later}", WITH_FOLDER))
         self.assertEqual([self.read("later"), self.read("later.cut-1")], ["new\n"] * 2)
 
+    def test_so_a_copy_asks_if_its_checkpoint_has_no_files(self):
+        later = "open=a:later register put=new flush"
+        self.fails(self.model(f"restore save wait_for_disk {later} kill", WITH_FOLDER))
+        copy = self.folder / "copy"
+        shutil.copytree(self.folder, copy, ignore=shutil.ignore_patterns("copy", ".landfall"))
+        self.folder = copy
+        self.fails(self.model(f"restore save wait_for_disk {later}", WITH_FOLDER), "but no note")
+        self.fails(self.model(f"restore {later}", WITH_FOLDER), "touch")
+        self.assertEqual(self.read("later"), "new\n")
+        (copy / ".landfall" / "later").touch()
+        self.succeeds(self.model(f"restore {later}", WITH_FOLDER))
+        self.assertEqual(self.read("later"), "new\n" * 2)
+
     def test_a_long_name_is_shortened_to_set_bytes_aside(self):
         steps = f"restore open=a:{'n' * 255} register put=1 flush"
         self.fails(self.model(steps + " kill", WITH_FOLDER))
@@ -418,13 +597,21 @@ class PowerCuts(OutputTest):
     """The power cut is a copy of a mounted image."""
 
     def test_leave_what_was_registered_or_closed_before_a_checkpoint(self):
+        self.check("")
+
+    def test_leave_all_that_is_needed_to_undo_a_rename_or_removal(self):
+        self.check("rename_output=out0:old@0 remove_output=out1@1 open=a:out{} register put=new "
+                   "flush barrier")
+
+    def check(self, last_steps):
         script = f"""
             truncate -s 32M before.img && mkfs.ext4 -q before.img && mkdir disk &&
               mount -n -o loop before.img disk || exit 77
             line() {{ cd disk
               exec {LANDFALL} run --nodes 2 {WITH_FOLDER} -- {RANK} restore "$@"; }}
             (line open=a:closed{{}} put=whole open=ofstream:out{{}} register run_to=100 \\
-              open=a:late{{}} put=whole close save wait_for_disk touch=../paused await=never) &
+              open=a:late{{}} put=whole close save wait_for_disk {last_steps} \\
+              touch=../paused await=never) &
             until [ -e paused ]; do sleep 0.1; done
             cp before.img after.img; kill -INT $!; wait
             umount -n disk && mount -n -o loop after.img disk && mkdir seen && cp disk/[cl]* seen
@@ -464,7 +651,8 @@ class Replacements(OutputTest):
         for job in jobs[1:]:
             self.succeeds(job)
         for pid in set(old) & set(self.processes()):
-            os.kill(pid, signal.SIGKILL)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         self.await_end_of_all()
         self.assertEqual(self.read("out0"), series(200))
 
@@ -484,6 +672,9 @@ class Replacements(OutputTest):
     def test_nor_by_opening_and_registering_it_again(self):
         self.outlives("open=fd:out{} register run_to=150",
                       "open=fd:out0@0#0 register@0#0 put=stale@0#0")
+
+    def test_nor_by_renaming_it(self):
+        self.outlives("open=fd:out{} register run_to=150", "close@0#0 rename_output=out0:old@0#0")
 
     def test_nor_by_registering_the_file_late(self):
         self.outlives("open=fd:out{}@1 register@1 barrier",
