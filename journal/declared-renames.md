@@ -13,7 +13,7 @@ A late rename, a hidden or renamed folder and an early removal each stranded a r
 | A call that takes effect once the next checkpoint is safe | `out` could not be opened again until then, which may be never on a slow disk. A kill within a shift still needs a list of how far it had come. The renames after the last checkpoint would never be made. In thought only. |
 | **A call that acts at once, after a synced entry in a list** | A checkpoint keeps the list's length, and a restore undoes the rest, newest first. |
 
-We expected the list to be shorter than the search. That was wrong: of the 470 lines that renames had cost, only about 130 were the search. The change adds some 390 lines to `src/checkpoint/`.
+We expected the list to be shorter than the search. That was wrong: of the 470 lines that renames had cost, only about 130 were the search. The change adds some 330 lines to `src/checkpoint/`.
 
 ## The list
 
