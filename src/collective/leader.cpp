@@ -33,6 +33,12 @@ bool Leader::needs_socket() const {
   return neighbours_.team().nodes() > 1 && !has_teller(neighbours_.team());
 }
 
+/// Only until the ballot begins. The slot may have served another context.
+HopCost Leader::last_hop() const {
+  const VoteHeader& last = neighbours_.own().decision;
+  return last.id.context == id_.context ? last.hop : 0;
+}
+
 void Leader::sum_neighbours() {
   Slot& own = neighbours_.own();
   const Bytes own_values = Bytes(own.values).first(own.vote.value_bytes);
@@ -45,8 +51,14 @@ void Leader::sum_neighbours() {
     outflow += slot.outflow;
     if (slot.entered_at > last->entered_at) last = &slot;
   }
-  sum.header.last_rank = last->vote.voter;
-  own.sum = {sum.header, outflow, last->entered_at};
+  sum.header.last_rank = last->vote.last_rank;
+  const HopCost hop = last_hop();
+  if (const std::span<const Round> rounds = neighbours_.rounds(hop); !rounds.empty()) {
+    const Round& widest = rounds.back();
+    const int peer = widest.hear_from[(widest.own_part + 1) % widest.parts];
+    sum.header.hop = measure_hop(parts_.node, node_at(neighbours_.team(), peer));
+  }
+  own.sum = {sum.header, outflow, last->entered_at, hop};
   std::ranges::copy(sum.values, own.values.begin());
 }
 
@@ -60,9 +72,11 @@ void Leader::begin_ballot(Time now) {
     parts_.transport.send(leader_at(neighbours_.team(), position), message, need);
   };
   VoteLog& log = parts_.node.ranks[parts_.local].queues->vote_log;
-  ballot_.emplace(Ballot::Host{parts_.node, log, neighbours_.own(), team.nodes(), team.rounds(),
-                               send, [this] { neighbours_.wake_all(); }},
-                  inbox_, now);
+  Slot& slot = neighbours_.own();
+  ballot_.emplace(
+      Ballot::Host{parts_.node, log, slot, team.nodes(), neighbours_.rounds(slot.sum.hop), send,
+                   [this] { neighbours_.wake_all(); }},
+      inbox_, now);
 }
 
 void Leader::show_team() {
@@ -87,14 +101,16 @@ void Leader::tell_teller(BlockOrder::Kind kind) {
 std::vector<int> Leader::awaited_nodes() const {
   const Membership& team = neighbours_.team();
   const Slot& slot = neighbours_.own();
+  const std::span<const Round> rounds =
+      neighbours_.rounds(all_have_entered_ ? slot.sum.hop : last_hop());
   Awaited awaited;
   if (!has_teller(team)) {
-    awaited = find_awaited(team.rounds(), inbox_);
+    awaited = find_awaited(rounds, inbox_);
   } else if (all_have_entered_) {
     awaited = {slot.awaited_round.load(), slot.awaited_parts.load()};
   }
-  if (awaited.round >= team.rounds().size()) return {};
-  const Round& round = team.rounds()[awaited.round];
+  if (awaited.round >= rounds.size()) return {};
+  const Round& round = rounds[awaited.round];
   std::vector<int> nodes;
   for (int part = 0; part < round.parts; ++part) {
     if ((awaited.parts >> part & 1) != 0) nodes.push_back(node_at(team, round.hear_from[part]));

@@ -24,6 +24,7 @@ class Leader {
   std::vector<int> awaited_nodes() const;
 
  private:
+  HopCost last_hop() const;
   void sum_neighbours();
   void begin_ballot(Time now);
   void show_team();

@@ -31,7 +31,6 @@ Membership::Membership(const JobMap& job, int rank, const std::vector<int>& memb
   }
   std::ranges::sort(partners_, {}, [&](int position) { return round_with(position); });
   list_remote_members();
-  rounds_ = rounds_of(position_of(member_), nodes(), job.radix);
 }
 
 /// In each round one node would meet itself. If their count is even, it meets the last instead.

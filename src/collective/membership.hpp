@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "shm/job_map.hpp"
-#include "vote/recursive_k.hpp"
 
 namespace landfall {
 
@@ -52,8 +51,6 @@ class Membership {
   /// The member at `position` that takes a shared block from `source` for its whole node.
   int proxy(int source, std::uint64_t bytes, int position) const;
 
-  std::span<const Round> rounds() const { return rounds_; }
-
  private:
   struct Seat {
     std::uint16_t position;
@@ -71,7 +68,6 @@ class Membership {
   std::vector<std::uint16_t> partners_;
   std::vector<std::uint16_t> remote_;
   std::vector<std::uint16_t> carried_;
-  std::vector<Round> rounds_;
   std::size_t most_on_a_node_ = 0;
   int ranks_on_its_nodes_ = 0;
 };

@@ -75,6 +75,7 @@ Neighbourhood::Neighbourhood(const Node& node, SlotTable& table, std::uint64_t c
     : node_(node),
       table_(table),
       team_(std::move(team)),
+      meetings_(team_->position_of(team_->member()), team_->nodes()),
       slots_(team_->neighbours().size()),
       own_(table.acquire(context, std::move(room))) {
   slots_[team_->index()] = &own_;

@@ -5,6 +5,7 @@
 #include "collective/membership.hpp"
 #include "shm/node.hpp"
 #include "shm/slot.hpp"
+#include "vote/radix.hpp"
 
 namespace landfall {
 
@@ -59,6 +60,9 @@ class Neighbourhood {
   int rank_of(int index) const { return team_->members()[team_->neighbours()[index]]; }
   int local_of(int index) const { return node_.job.places[rank_of(index)].local; }
 
+  /// See Meetings.
+  std::span<const Round> rounds(HopCost hop) { return meetings_.rounds(node_.job, hop); }
+
   Slot& own() const { return own_; }
   /// The neighbour's slot if `stamp` says that it has got so far in step `id`, or null.
   const Slot* reached(int index, Stamp Slot::*stamp, const StepId& id);
@@ -76,6 +80,7 @@ class Neighbourhood {
   const Node& node_;
   SlotTable& table_;
   std::shared_ptr<const Membership> team_;
+  Meetings meetings_;
   std::vector<const Slot*> slots_;  ///< Null where not yet found.
   Slot& own_;  ///< Taken last: neighbours that have found it never look for another.
 };

@@ -22,7 +22,8 @@ Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& 
                     schedule != nullptr ? schedule->receive().lent() : nullptr),
       region_(vote.id.region(vote.arguments)) {
   VoteHeader& header = vote_.header;
-  header.voter = header.last_rank = parts.node.ranks[parts.local].rank;
+  header.voter = parts.node.ranks[parts.local].rank;
+  header.last_rank = static_cast<std::int16_t>(header.voter);
   header.is_last = schedule == nullptr ? 1 : 0;
   header.needs_entry = schedule == nullptr || schedule->awaits_entry() || !may_vote_early() ? 1 : 0;
   if (neighbours.team().index() == 0) leader_.emplace(parts, neighbours, vote.id, inbox);

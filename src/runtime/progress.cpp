@@ -34,6 +34,15 @@ void show_open_steps(const Steps& steps, Time now, RankActivity& activity) {
   activity.open_count.store(count, std::memory_order_release);
 }
 
+/// 0 unless all are votes, and each takes a send of its own.
+std::ptrdiff_t count_lone_votes(std::span<const Outgoing> datagrams) {
+  const auto is_vote = [](const Outgoing& each) { return each.header.kind == Kind::message; };
+  const bool are_lone =
+      std::ranges::all_of(datagrams, is_vote) &&
+      std::ranges::adjacent_find(datagrams, {}, &Outgoing::peer) == datagrams.end();
+  return are_lone ? std::ssize(datagrams) : 0;
+}
+
 }  // namespace
 
 Progress::Progress(const Node& node, int local, NodeMemory& memory, Config config)
@@ -51,6 +60,8 @@ Progress::Progress(const Node& node, int local, NodeMemory& memory, Config confi
       halos_({node, local, memory, endpoint_}) {}
 
 bool Progress::begin(Time now) {
+  if (const std::ptrdiff_t votes = std::exchange(votes_sent_, 0))
+    node_.status.send_time.keep_least((now - now_) / votes);
   now_ = now;
   one_sided_.reap();
   reads_socket_ = false;
@@ -97,6 +108,7 @@ void Progress::tend() {
 /// A neighbour whose call has failed may have reused its buffer before these were sealed.
 std::span<const Outgoing> Progress::pending() {
   if (node_.has_halted()) endpoint_.egress().clear();
+  votes_sent_ = count_lone_votes(endpoint_.egress().pending());
   return endpoint_.egress().pending();
 }
 

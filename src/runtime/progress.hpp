@@ -87,6 +87,7 @@ class Progress {
   Halos halos_;
   Time now_;
   Time next_tending_;
+  std::ptrdiff_t votes_sent_ = 0;  ///< In the last pass. The next follows at once, and times them.
   bool has_halted_ = false;
   bool reads_socket_ = false;
   bool has_unread_ = false;  ///< A rank that slept on them would seem overloaded.

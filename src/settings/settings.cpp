@@ -108,7 +108,9 @@ constexpr auto kSpecs = std::to_array<SettingSpec>({
     {"LANDFALL_DRIVER", "--driver", "lanes|ranks", "",
      "Who moves blocks between nodes, for tests and comparisons (default: chosen for each call)",
      [](Settings& s, Text text) { s.driver = parse_driver(text); }},
-    {"LANDFALL_RADIX", "--radix", "K", "8", "Most nodes that meet in one round of a vote, 2 to 64",
+    {"LANDFALL_RADIX", "--radix", "K", "",
+     "Most nodes that meet in one round of a vote, 2 to 64 (default: by each team's measured "
+     "costs)",
      [](Settings& s, Text text) { s.radix = int_between(text, 2, 64); }},
     {"LANDFALL_OFFLOAD", "--offload", "on|off", "on", "UDP segmentation and receive offload",
      [](Settings& s, Text text) { s.offload = parse_switch(text); }},

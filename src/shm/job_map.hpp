@@ -31,7 +31,7 @@ struct JobMap {
   int nodes;
   int lanes;
   int rails;
-  int radix;
+  int radix;  ///< 0 leaves it to each team.
   int mtu;
   std::uint64_t heap_bytes;
   bool is_ipv6;

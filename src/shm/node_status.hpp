@@ -83,8 +83,8 @@ struct alignas(8) EngineBeat {
   std::uint32_t age_ms;  ///< How long that node has gone unheard.
 };
 
-/// The best round trip that any lane has seen to one node, or zero.
-class LeastRoundTrip {
+/// The shortest that any of a node's sockets has seen, or zero.
+class LeastTime {
  public:
   /// Two lanes may race, and the loser then wins with its next sample.
   void keep_least(Duration sample) {
@@ -173,7 +173,8 @@ struct NodeStatus {
   PathLimits paths;
   std::array<Links, kMaxNodes> links;
   std::array<LinkEvidence, kMaxNodes> link_evidence;
-  std::array<LeastRoundTrip, kMaxNodes> round_trips;
+  std::array<LeastTime, kMaxNodes> round_trips;
+  LeastTime send_time;  ///< What a vote takes its sender.
   /// Until when the network profile's rate limit holds the node's link.
   alignas(kCacheLine) std::atomic<Time> uplink_busy_until;
   alignas(kCacheLine) LinkCounts link_counts;

@@ -45,6 +45,7 @@ struct Slot {
     VoteHeader vote;
     std::int64_t outflow;
     Time last_entered_at;
+    HopCost hop;  ///< Of the last decision, for the rounds of this step.
   };
   /// Where the members are.
   struct Team {

@@ -1,5 +1,6 @@
 #include "shm/vote_header.hpp"
 
+#include <algorithm>
 #include <array>
 #include <tuple>
 
@@ -27,6 +28,7 @@ void VoteHeader::add(const VoteHeader& other) {
   balance.add(other.balance);
   raised += other.raised;
   last_rank = other.last_rank;
+  hop = std::max(hop, other.hop);
   if (dissenter >= 0) return;
   if (other.dissenter >= 0) {
     arguments = other.arguments;

@@ -90,6 +90,11 @@ struct SizeSignature {
   }
 };
 
+/// How long a vote takes to reach another node, in eighths of the time that one send takes. 0 if
+/// that is not known.
+using HopCost = std::uint16_t;
+inline constexpr HopCost kSendCost = 8;
+
 /// The last two are no votes: see Ballot.
 enum class Phase : std::uint8_t { entry, commit, confirmation, deposit, receipt };
 
@@ -102,7 +107,8 @@ struct VoteHeader {
   std::uint64_t raised = 0;     ///< How many voters raised the flag. Its meaning is the call's.
   std::int32_t voter = 0;       ///< A world rank that passed `arguments`.
   std::int32_t dissenter = -1;  ///< A world rank that passed others, or -1.
-  std::int32_t last_rank = 0;
+  std::int16_t last_rank = 0;
+  HopCost hop = 0;  ///< The highest that a node has measured. It sets the next step's radix.
   std::uint32_t last_waited_us = 0;  ///< From when `last_rank` entered until its node voted.
   std::uint8_t round = 0;
   std::uint8_t part = 0;         ///< Of the nodes that meet in that round, whose sum this is.

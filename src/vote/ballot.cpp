@@ -7,6 +7,10 @@ namespace {
 
 /// Nothing wakes a ballot when its log has room again, or when other data has left.
 constexpr Duration kLookPeriod = std::chrono::milliseconds(1);
+// A lazy entry vote allows the node's blocks so long. Beside a slower or longer step it costs next
+// to nothing. See journal/cheaper-commit.md.
+constexpr Duration kTimePerByte = std::chrono::nanoseconds(2);
+constexpr Duration kMostTimeForBlocks = std::chrono::milliseconds(25);
 /// A port that can carry the heartbeats passes this in less than a harmless time.
 constexpr std::int64_t kMostDataBeside = 8 << 10;
 
@@ -43,9 +47,10 @@ Ballot::Ballot(Host host, const std::vector<VoteMessage>& inbox, Time now)
   const Bytes values = Bytes(host_.slot.values).first(header.value_bytes);
   own_ = {header, {values.begin(), values.end()}};
   // Where every member hears from all others, the entry vote only serves to find a mismatch or a
-  // loss of eager data. A small step is over before it is worth its messages.
+  // loss of eager data. A healthy step is over before it is worth its messages.
   const bool is_urgent = header.needs_entry != 0 || header.dissenter >= 0;
-  entry_due_ = is_urgent ? now : now + host_.node.job.small_step();
+  const Duration for_blocks = std::min(host_.slot.sum.outflow * kTimePerByte, kMostTimeForBlocks);
+  entry_due_ = is_urgent ? now : now + host_.node.job.small_step() + for_blocks;
 }
 
 /// The pass may have begun before a pause, and a member have entered after it.

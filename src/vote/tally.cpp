@@ -24,7 +24,7 @@ bool Tally::finish_round(std::span<const VoteMessage> inbox) {
   const Round& round = rounds_.front();
   std::vector<const VoteMessage*> shares(round.parts);
   shares[round.own_part] = &sum_;
-  int came_last = sum_.header.last_rank;
+  std::int16_t came_last = sum_.header.last_rank;
   for (std::size_t i = 0; i < inbox.size(); ++i) {
     const VoteHeader& header = inbox[i].header;
     if (header.phase != sum_.header.phase || header.round != round.depth) continue;

@@ -39,8 +39,7 @@ Teller::Context& Teller::add(std::uint64_t id, int leader, std::uint64_t offset)
   context.nodes = list_of(slot.team.nodes, node_.job.nodes);
   context.locals = list_of(slot.team.locals, node_.ranks.size());
   const auto position = std::ranges::find(context.nodes, node_.index) - context.nodes.begin();
-  context.rounds = rounds_of(static_cast<int>(position), static_cast<int>(context.nodes.size()),
-                             node_.job.radix);
+  context.meetings = {static_cast<int>(position), static_cast<int>(context.nodes.size())};
   return context;
 }
 
@@ -78,6 +77,7 @@ bool Teller::advance(Time now) {
 
 void Teller::advance(Context& context, Time now) {
   if (!context.ballot) {
+    context.rounds = context.meetings.rounds(node_.job, context.slot->sum.hop);
     context.ballot =
         std::make_unique<Ballot>(host_for(context), inboxes_.of(context.slot->sum.vote.id), now);
   }

@@ -5,6 +5,7 @@
 
 #include "vote/ballot.hpp"
 #include "vote/inboxes.hpp"
+#include "vote/radix.hpp"
 
 namespace landfall {
 
@@ -35,7 +36,8 @@ class Teller {
     Slot* slot = nullptr;
     std::vector<std::uint16_t> nodes;  ///< By position.
     std::vector<std::uint16_t> locals;
-    std::vector<Round> rounds;
+    Meetings meetings;
+    std::span<const Round> rounds;   ///< Of the ballot.
     std::unique_ptr<Ballot> ballot;  ///< Null between steps.
     bool has_voted = false;
     bool has_news = false;

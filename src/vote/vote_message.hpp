@@ -21,7 +21,7 @@ struct VoteMessage {
 
   /// Counts in another vote, or sum of votes.
   void add(const VoteHeader& other, Bytes other_values) {
-    const int last_rank =
+    const std::int16_t last_rank =
         other.last_waited_us < header.last_waited_us ? other.last_rank : header.last_rank;
     header.add(other);
     header.last_rank = last_rank;

@@ -94,7 +94,8 @@ RC_GTEST_PROP(Settings, AnyTextIsTakenOrRejectedAsAnArgument, ()) {
     Settings settings = settings_from_environment();
     try {
       spec.apply(settings, text);
-      RC_ASSERT(settings.silence >= 3s && settings.network.loss <= 1 && settings.radix >= 2);
+      RC_ASSERT(settings.silence >= 3s && settings.network.loss <= 1 &&
+                (settings.radix >= 2 || settings.radix == 0));
     } catch (const Error& error) {
       RC_ASSERT(error.code() == Code::invalid_argument);
     }

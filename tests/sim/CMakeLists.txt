@@ -82,6 +82,7 @@ set_property(TEST sim.sliced_sums.2 sim.sliced_sums.3 APPEND PROPERTY LABELS no-
 add_simulation(pencils 1 300)
 add_simulation(large_pencils 1 40)
 add_simulation(huge_pencils 1 40)
+add_simulation(chosen_radix 1 200)
 add_simulation(tellers 1 140)
 add_simulation(moments 6 13)
 add_simulation(tree 1 24)

@@ -916,6 +916,15 @@ void run_tellers(std::uint64_t seed, Dice& dice, const Player& play) {
   });
 }
 
+/// Teams change their radix from step to step, as their nodes measure the network.
+void run_chosen_radix(std::uint64_t seed, Dice& dice, const Player& play) {
+  const auto run = std::array{run_weather, run_faults, run_pencils, run_dropped_plan};
+  run[seed % run.size()](seed, dice, [&](Scenario scenario) {
+    scenario.radix = 0;
+    return play(scenario);
+  });
+}
+
 /// Replays one job with one kind of fault at each moment of one node in turn, from its first vote
 /// to its last datagram. With six nodes at radix 2, the victims have different places in a vote.
 void run_moments(std::uint64_t seed, Dice& dice, const Player& play) {
@@ -1217,6 +1226,7 @@ constexpr auto kSuites = std::to_array<Suite>({
     {"pencils", 20'000, run_pencils},
     {"huge_pencils", 2000, run_huge_pencils},
     {"large_pencils", 4000, run_large_pencils},
+    {"chosen_radix", 20'000, run_chosen_radix},
     {"tellers", 7000, run_tellers, kLateOrWrong, 3},
     {"failing_cards", 20'000, run_failing_cards},
     {"cards_and_faults", 20'000, run_cards_and_faults},

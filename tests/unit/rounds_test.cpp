@@ -3,7 +3,7 @@
 #include "failure/contacts.hpp"
 #include "property.hpp"
 #include "shm/job_map.hpp"
-#include "vote/recursive_k.hpp"
+#include "vote/radix.hpp"
 
 namespace landfall::test {
 namespace {
@@ -46,6 +46,14 @@ RC_GTEST_PROP(RecursiveK, TellsEveryPositionOfAllOthersOnceInLogarithmicRounds, 
     }
   }
   RC_ASSERT(std::ranges::count(known, std::pair(0, size)) == size);
+}
+
+TEST(Radix, SavesSendsWhereAHopIsShortAndRoundsWhereItIsLong) {
+  EXPECT_EQ(parts_of(8, cheapest_radix(8, kSendCost)), 2);
+  EXPECT_EQ(parts_of(6, cheapest_radix(6, kSendCost)), 3);
+  EXPECT_EQ(parts_of(64, cheapest_radix(64, 3 * kSendCost)), 4);
+  EXPECT_EQ(parts_of(64, cheapest_radix(64, 100 * kSendCost)), 8);
+  EXPECT_EQ(cheapest_radix(8, 0), 8);
 }
 
 RC_GTEST_PROP(Contacts, AreMutualFewAndSurviveTheLossOfTwoNodes, ()) {

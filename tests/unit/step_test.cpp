@@ -15,7 +15,7 @@ class StepHandler : public testing::Test {
   static VoteMessage vote_of(int node, int value) {
     VoteMessage vote{vote_for(kSum), {}};
     vote.header.id = kStep;
-    vote.header.voter = vote.header.last_rank = 2 * node;
+    vote.header.voter = vote.header.last_rank = static_cast<std::int16_t>(2 * node);
     vote.header.part = node;
     vote.header.value_bytes = sizeof value;
     vote.header.is_last = 1;

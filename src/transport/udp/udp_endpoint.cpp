@@ -61,7 +61,7 @@ Connection& UdpEndpoint::connection(int peer) {
   return *by_peer_[peer];
 }
 
-LeastRoundTrip& UdpEndpoint::least_round_trip(const Connection& to) const {
+LeastTime& UdpEndpoint::least_round_trip(const Connection& to) const {
   return node_.status.round_trips[egress_.node_of(to.peer())];
 }
 
@@ -321,7 +321,7 @@ void UdpEndpoint::review_inflow() {
   if (unreported_bytes_ >= inflow.least_report() || is_queued_)
     inflow.add(std::exchange(unreported_bytes_, 0), std::exchange(is_queued_, false), socket_.now);
   if (transit_.is_due(socket_.now)) {
-    LeastRoundTrip best;
+    LeastTime best;
     Duration sum{};
     int paths = 0;
     for (const auto& each : connections_) {

@@ -95,7 +95,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   void serve(Connection& from, const Datagram& piece) override;
 
   Connection& connection(int peer);
-  LeastRoundTrip& least_round_trip(const Connection& to) const;
+  LeastTime& least_round_trip(const Connection& to) const;
   bool may_keep(std::size_t bytes);
   StepTraffic& step(RegionId id);
   void attend(RegionId id, StepTraffic& step);
