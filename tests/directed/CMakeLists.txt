@@ -65,6 +65,7 @@ schedule(vote_of_pair_behind_data P6 confirmation following doubts_for_the_lost)
 schedule(vote_behind_data P6 following doubts_for_the_lost)
 schedule(data_behind_decision P6 deposit second_keeper keeper_logs)
 schedule(data_before_decision P6 deposit receipts)
+schedule(confirmers_behind_data P6 all_confirm)
 schedule(both_ways_slow P6 confirmation following doubts_for_the_lost sparse_arrivals growing_queue)
 
 schedule(far_decision P6 news_is_awaited volunteering)

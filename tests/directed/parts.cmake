@@ -36,6 +36,8 @@ part(excuse_ends_with_a_need transport/udp/connection_probes.cpp "highest == Sta
 
 # A decision does not depend on the node that has it.
 part(confirmation vote/ballot.cpp "decision.header.needs_confirmation != 0" "false")
+part(all_confirm vote/ballot.cpp "count(*confirmation_)"
+     "count(*confirmation_) || std::ranges::count(inbox_, Phase::confirmation, phase_of) != 0")
 part(deposit vote/ballot.cpp "host_.nodes <= 2" "true")
 part(second_keeper vote/ballot.cpp "keepers.size() < 2" "keepers.empty()")
 part(keeper_logs vote/ballot.cpp "deposit == inbox_.end()" "true")

@@ -142,6 +142,43 @@ void data_before_decision(Play& play) {
   play.program.finish(step);
 }
 
+/// Node 0 has a broadcast beside its vote, and only nodes 0 to 2 get the decision. Once they have
+/// begun to confirm it, their ports all stop, and another node is lost.
+void confirmers_behind_data(Play& play) {
+  constexpr int kHolders = 3;
+  // A hidden node may be blamed before the victim is.
+  play.known = "rank [0-9]+ was given the wrong cause: node [012] [^:]* has been silent";
+  const int victim = play.nodes() - 1;
+  const Event& ready = play.all_passed(play.program.run(play.program.barrier(play.all_nodes())));
+  const int data = play.program.exchange(play.all_nodes(), Pattern::broadcast, kDataBytes);
+  const int step = play.program.barrier(play.all_nodes());
+  play.drop("the victim's votes on the data",
+            [=, &play](const Sent& sent) { return play.is_of(sent, data) && sent.from == victim; });
+  play.drop("the last votes to the rest", [&play, step](const Sent& sent) {
+    return is_last_vote(play, sent, step) && sent.to >= kHolders;
+  });
+  const auto confirming = std::make_shared<std::set<int>>();
+  play.watch("the confirmations", [=, &play](const Sent& sent) {
+    const bool confirms = play.is_of(sent, step) && sent.vote->phase == Phase::confirmation;
+    if (confirms) confirming->insert(sent.from);
+    return confirms;
+  });
+  const Event& all_confirm =
+      play.when("all holders confirm", [=] { return confirming->size() == kHolders; });
+  const Event& stall = play.later(all_confirm, 1ms).then([&play, victim] { play.crash(victim); });
+  play.delay("what the holders send", [](const Sent& sent) { return sent.from < kHolders; })
+      .from(stall);
+  const Event& beside = play.when("node 0 has data on its way", [&play, &ready] {
+    return ready.has_happened() && std::cmp_greater(play.status(0).outflow.bytes(), kQueueBytes);
+  });
+
+  play.program.await(0, ready.number);
+  play.program.start(data);
+  play.program.await(0, beside.number);
+  play.program.run(step);
+  play.program.finish(data);
+}
+
 constexpr Schedule kSchedules[] = {
     {"vote_of_pair_behind_data", 3, 3, vote_behind_data},
     {"vote_behind_data", 4, 9, vote_behind_data},
@@ -149,6 +186,7 @@ constexpr Schedule kSchedules[] = {
     {"both_ways_hidden", 3, 3, both_ways_slow<40'000>},
     {"data_behind_decision", 3, 9, data_behind_decision},
     {"data_before_decision", 4, 9, data_before_decision},
+    {"confirmers_behind_data", 9, 9, confirmers_behind_data},
 };
 
 }  // namespace
