@@ -137,5 +137,6 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [scoreboard](scoreboard.md) | Every run beside MPI, against its aim. |
 | [campaigns](campaigns.md) | Which faults were run on which code. |
 | [check-of-0.4.0](check-of-0.4.0.md) | An independent check of the promises, and of the tests that changed. |
+| [where-the-time-goes](where-the-time-goes.md) | The main job on 64 machines, phase by phase, beside its limit. |
 | [real-links](real-links.md), [sixty-four-machines](sixty-four-machines.md) | Runs on separate machines, before 0.3.0. |
 | [baseline](baseline.md) | Why speed was compared with 0.2.0. |

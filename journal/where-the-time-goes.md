@@ -1,0 +1,83 @@
+# Where the main job's time goes
+
+## The question, written before the run
+
+On one machine, 1,024 ranks share 32 cores, so no node is slower than another and nobody waits for a link. Only separate machines can show
+whether a step at 64×16 is long because machines are busy, because a few are slow, or because they wait for each other.
+The smallest cluster that answers this has 64 machines of 8 cores, for about a quarter of an hour.
+
+## The table at `06143585`
+
+The all-to-all at 64×16 with blocks of 8 KiB, in the library's memory, under the profile `jitter`. The machines are virtual, with 8 cores each. Their links are tunnels that run on those cores, and their hosts have other tenants.
+No block was wrong. [The manual](../docs/benchmarks.md#where-the-time-goes) says how to make these tables.
+
+**How long, and the limit.** Each machine must send 132 MB and take as much, so no step is shorter than the slowest machine needs for that. Its rate was measured just before each round, by TCP streams between all pairs that wait for no step.
+That is an estimate and no bound: the slowest machine changes within a minute, and in round 3 the sketch beat it.
+
+| ms | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| The limit, at 144, 120 and 93 MB/s | 920 | 1,100 | 1,420 |
+| The same for the median machine, at 290 to 305 MB/s | 460 | 460 | 430 |
+| **Landfall, p50** | **2,374** | **2,083** | **1,947** |
+| Its slowest of 8 steps | 2,622 | 2,848 | 3,158 |
+| Landfall over the limit | 2.6 | 1.9 | 1.4 |
+| Landfall with `--lanes 2`, where the default is 8 | 1,864 | 2,241 | 1,417 |
+| The bare sketch, with two lanes | 1,347 | 1,384 | 1,105 |
+
+Longer runs before those had a p50 of 1,648 ms over 25 steps, and 2,544 over 15. Their slowest steps took 3,324 and 4,218. MPICH did not finish seven steps within the 60 s that it was given.
+
+**The phases,** in round 3, as the median over its steps. The other rounds have the same shape.
+
+| ms until | Half of the machines | 90% | The last |
+|---|--:|--:|--:|
+| A machine knows that all have entered | 320 | 426 | 561 |
+| It has received 95% of its bytes | 678 | 869 | 1,706 |
+| All its blocks have landed | 1,678 | 1,757 | 1,933 |
+| It has the commit | 1,940 | 1,943 | 1,947 |
+
+Blocks move while the entry vote runs. The second row is from the cards' counters, which were read every 25 ms.
+
+**What the cores did** until 90% of the machines had their blocks.
+
+| | Share of all cores |
+|---|--:|
+| Computing: the ranks | 1% |
+| Sending and receiving: lanes and engine | 4% |
+| The same: tunnels and interrupts | 8% |
+| Taken by the host | 8% |
+| Disk | 0% |
+| Idle, waiting for blocks | 71% |
+| Idle, waiting for the commit | 9% |
+
+**Why the last were last.** Every machine moved 133 to 135 MB each way, so none had more work. There was no fault, and 0.04% was resent.
+
+| Machine | Last in | Blocks landed, ms | Busy | Taken by the host | Its TCP rate |
+|---|--:|--:|--:|--:|--:|
+| 9 | 3 of 8 steps | 1,804 | 23% | 43% | 93 MB/s, the slowest |
+| 17 | 2 | 1,832 | 15% | 40% | 143 MB/s, the next |
+| The median | | 1,689 | 15% | 8% | 305 MB/s |
+
+## What it says
+
+**It is a tail, though the phases hide that.** From 90% to the last takes only 176 ms. But every machine needs blocks from the slowest, so nobody finishes before it has sent nearly all.
+Nine machines in ten have 95% of their bytes after 45% of the step, and then wait for one or two whose hosts withhold their cores. Those receive at an even rate from the first tenth to the last, behind a queue of 70 to 110 ms.
+
+- **The slow machine's work cannot be moved or repeated within a step.** Its ranks hold those bytes, and blocks are never relayed. Only a [move to a spare](slow-nodes.md) helps.
+- **So the room is in what that machine gets through.** Machine 9 carried 70 MB/s for Landfall, and 93 for TCP. The sketch was 1.5 to 1.8 times as fast as we were, so that much can be had.
+- **Eight lanes cost a starved machine twice the CPU of two:** 5 to 9 s/GB against 2.6 to 5.4. They also overflow its tunnel, with 5,000 resends a run where two lanes have none. Two lanes were faster by 21 and 27% in two rounds, and slower by 8% in one.
+  The default should follow what limits a node, and not its number of cores.
+- **The commit is no cost here.** It takes 14 ms after the last block.
+
+## Harder traffic
+
+Single runs, between the two longer ones above.
+
+| Case | p50, slowest | The limit | Why |
+|---|--:|--:|---|
+| Ordinary memory | 2,892, 3,879 | 1,000 to 1,250 | The same tail. The library's memory took 2,544 and 2,853 beside it. |
+| `alltoallv --skew`, 1 KiB on average | 1,457, 3,404 | 1,050 to 1,300 | One machine takes 249 MB at its own TCP rate. But a machine with 16 MB and a busy host was last in two steps of six, and lanes spend 33 s/GB, on 1% of resends. |
+
+## Wrong guesses
+
+- That machines would be busy, as on one machine. They are idle for 80% of a step.
+- That the time from 90% to the last would show the tail. In an all-to-all it does not, and the bytes received over time do.
