@@ -495,6 +495,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [late-copies-of-news-put-off-verdict](late-copies-of-news-put-off-verdict.md) | Late copies of an alarm put off the verdict |
 | [late-deposits-for-destroyed-teams-leak](late-deposits-for-destroyed-teams-leak.md) | Deposits that came after their team was destroyed were kept for good |
 | [late-machine-pairs-different-members](late-machine-pairs-different-members.md) | Launchers of different ensemble members form one job |
+| [late-pass-forgets-a-dead-link](late-pass-forgets-a-dead-link.md) | A socket that ran 50 ms late could forget how long a link had been dead |
 | [late-spawned-job-erases-timeline](late-spawned-job-erases-timeline.md) | A job that was spawned after its parent had left its own erased the parent's timeline |
 | [late-writer-blames-memory](late-writer-blames-memory.md) | A late writer blames the memory |
 | [late-writer-stops-all-removals-for-good](late-writer-stops-all-removals-for-good.md) | A late writer stops all removals for good |

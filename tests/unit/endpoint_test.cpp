@@ -218,5 +218,27 @@ TEST_F(Endpoints, GrantsWorkAfterFourGibibytesThatNeededNone) {
   EXPECT_EQ(landed(1) - before, data_.size());
 }
 
+class FiveEndpoints : public Endpoints {
+ protected:
+  FiveEndpoints() : Endpoints(5) {}
+};
+
+TEST_F(FiveEndpoints, ALatePassForgetsNoSilence) {
+  using std::chrono::milliseconds;
+  // A pass comes to the oldest connections first.
+  for (const int node : {1, 2}) udp(0).send(node, Bytes(data_).first(8));
+  run_for(milliseconds(200));
+  loses_ = [](const Outgoing&) { return true; };
+  // Two others get the turns for full probes.
+  for (const int node : {3, 4, 1, 2}) {
+    udp(0).send(node, Bytes(data_).first(8));
+    run_for(milliseconds(10));
+  }
+  run_for(milliseconds(1400));
+  now_ += milliseconds(300);
+  run_for(milliseconds(10));
+  EXPECT_GT((now_ - udp(0).longest_wait().since) / milliseconds(1), 1400);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -47,6 +47,14 @@ class ProbeBudget {
     return true;
   }
 
+  /// The socket's timers run at `now`, and were `due` earlier. A turn that has run out since is
+  /// kept for this pass, since its peer has had no chance to use it, and would lose its silence.
+  void on_poll(Time due, Time now) {
+    for (Turn& turn : turns_) {
+      if (turn.until > due) turn.until = std::max(turn.until, now + Duration{1});
+    }
+  }
+
   /// In an overloaded job, only so many of the full probes that have their turn go out.
   bool take_in_overload(Time now) {
     if (now < next_in_overload_) return false;

@@ -345,7 +345,7 @@ void UdpEndpoint::poll(bool hurry) {
   ingress_.forget([&](const Header& fragment) {
     return fragment.kind < Kind::ack && connection(fragment.sender).has_received(fragment.number);
   });
-  socket_.next_poll = kNever;
+  egress_.probes().on_poll(std::exchange(socket_.next_poll, kNever), socket_.now);
   for (std::size_t i = 0; i < connections_.size(); ++i) {
     if (hurry || socket_.deadlines[i] <= socket_.now) connections_[i]->poll(hurry);
     socket_.next_poll = std::min(socket_.next_poll, socket_.deadlines[i]);
