@@ -81,3 +81,22 @@ Single runs, between the two longer ones above.
 
 - That machines would be busy, as on one machine. They are idle for 80% of a step.
 - That the time from 90% to the last would show the tail. In an all-to-all it does not, and the bytes received over time do.
+
+## Why do eight lanes lose there?
+
+The question, written before the run. Shaped links on one machine do not show the loss: eight lanes take 551 ms and two take 587. Is it the 32 peers that eight lanes serve at once, their spinning, or their wake-ups?
+One job on 64 machines changes those from step to step, so that the machines' drift cancels.
+
+A trial build on other machines of the same kind, under the profile `light`, with nine steps of each variant. No block was wrong.
+
+| Eight lanes | p50, ms | Range | Median ratio to the first row |
+|---|--:|--:|--:|
+| As they were | 2,460 | 1,590 to 4,070 | |
+| They serve 8 peers at once | 2,250 | 1,510 to 3,220 | 0.88 |
+| That, sending by reference | 2,127 | 1,720 to 3,260 | 0.89 |
+| They never spin | 2,271 | 1,250 to 4,150 | 0.94 |
+| **They never spin, and let arrivals gather for a sixteenth of a round trip before they wake** | **1,555** | 975 to 2,240 | **0.61** |
+| That, with 8 peers at once | 1,519 | 1,170 to 2,260 | 0.62 |
+
+The sketch took 1,656 and 1,649 ms before and after. Two lanes, in a job of their own, took 2,020 (1,760 to 2,560), and gained nothing from gathering.
+**So it is the wake-ups.** Probably a virtual core that sleeps must wait for its host each time that it wakes, and the tunnel with it. That was not measured.
