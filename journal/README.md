@@ -69,7 +69,9 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [shared-links](shared-links.md) | Nodes follow each path's MTU, and do not drown their own heartbeats. | |
 | [data-path](data-path.md) | Plain system calls and one copy, against io_uring and zero-copy. | |
 | [several-cards](several-cards.md) | Each train picks a card and a source port. Receivers measure the speeds. | |
-| [trains](trains.md) | What a byte costs a lane: accounting by trains, against splicing, huge pages and a fused checksum. | |
+| [trains](trains.md) | What a byte costs a lane: accounting by trains, against splicing, huge pages and a fused checksum. | The fused checksum |
+| [one-pass](one-pass.md) | A train of small datagrams is checksummed and gathered in one pass. What a send and a read cost. | |
+| [light-profile](light-profile.md) | The default profile holds blocks and votes only briefly. | |
 | [streaming-stores](streaming-stores.md) | When copies write past the cache. | |
 | [waiting-and-cores](waiting-and-cores.md) | How threads wait, and where they run. | |
 | [memory-follows-use](memory-follows-use.md) | Private memory is mapped only as it is used. | |

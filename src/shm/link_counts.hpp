@@ -49,10 +49,10 @@ class LinkMeter {
     recent_.resize(static_cast<std::size_t>(std::max(job.rails, 1)) * job.nodes);
   }
 
-  void on_send(int node, int rail, std::size_t bytes) {
+  void on_send(int node, int rail, std::size_t bytes, std::size_t datagrams = 1) {
     Recent& link = of(node, rail);
-    link.sent_bytes += bytes;
-    ++link.datagrams;
+    link.sent_bytes += datagrams * bytes;
+    link.datagrams += datagrams;
     if (link.timed != 0 && (bytes >= kLargeDatagram || link.timed >= kMostTimed)) link.end_burst();
   }
   void on_receive(int node, int rail, std::size_t bytes) { of(node, rail).received_bytes += bytes; }

@@ -1,5 +1,6 @@
 add_library(landfall_transport STATIC send_queue.cpp emulation/emulated_link.cpp
             shm/shm_transport.cpp udp/block_queue.cpp udp/connection.cpp udp/connection_probes.cpp
+            udp/checksum.cpp
             udp/connection_turn.cpp udp/credit.cpp udp/egress.cpp udp/inbox.cpp udp/ingress.cpp
             udp/mtu_search.cpp udp/pacer.cpp udp/path.cpp udp/responder.cpp udp/step_traffic.cpp
             udp/udp_endpoint.cpp udp/udp_socket.cpp udp/wire.cpp

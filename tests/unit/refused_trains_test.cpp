@@ -12,6 +12,7 @@ namespace {
 /// The errno for a send of so many datagrams, or 0.
 int (*refusal_of)(std::size_t datagrams) = nullptr;
 bool lacks_gro = false;
+bool lacks_gso = false;
 int last_flags = 0;
 
 }  // namespace
@@ -22,10 +23,13 @@ int __real_sendmmsg(int fd, mmsghdr* messages, unsigned count, int flags);
 int __real_setsockopt(int fd, int level, int option, const void* value, socklen_t size);
 
 int __wrap_sendmmsg(int fd, mmsghdr* messages, unsigned count, int flags) {
+  const msghdr& first = messages[0].msg_hdr;
+  if (lacks_gso && first.msg_controllen != 0) return errno = EIO, -1;
   if (refusal_of == nullptr) return __real_sendmmsg(fd, messages, count, flags);
   last_flags = flags;
-  // These tests send bare headers, so each part is a datagram.
-  errno = refusal_of(messages[0].msg_hdr.msg_iovlen);
+  std::size_t bytes = 0;
+  for (const iovec& part : std::span(first.msg_iov, first.msg_iovlen)) bytes += part.iov_len;
+  errno = refusal_of(bytes / sizeof(landfall::Header));  // These tests send bare headers.
   return errno != 0 ? -1 : __real_sendmmsg(fd, messages, 1, flags);
 }
 
@@ -44,7 +48,7 @@ class RefusingKernel : public testing::Test {
  protected:
   void TearDown() override {
     refusal_of = nullptr;
-    lacks_gro = false;
+    lacks_gro = lacks_gso = false;
   }
 
   void open(bool offload = true) {
@@ -84,6 +88,43 @@ TEST_F(RefusingKernel, GetsARefusedTrainAgainInSingleDatagrams) {
   send(10);
   EXPECT_EQ(count_arrivals(10), 10U);
   EXPECT_FALSE(takes_trains());
+}
+
+TEST_F(RefusingKernel, ThatCutsNothingStillGetsALoneLargeDatagram) {
+  open();
+  config_->job.mtu = 9000;
+  lacks_gso = true;
+  const std::vector<std::byte> payload(8192);
+  socket_->send(std::array{Outgoing{{}, payload}});
+  EXPECT_EQ(count_arrivals(1), 1U);
+  EXPECT_TRUE(socket_->refused().empty());
+  EXPECT_EQ(status_->paths.last(0, 9000).mtu, 9000);
+}
+
+TEST_F(RefusingKernel, GetsTrainsOfAnyMixOfSizesWhole) {
+  open();
+  Random random(1);
+  std::vector<std::byte> noise(9000);
+  for (std::byte& each : noise) each = static_cast<std::byte>(random.next());
+  for (const std::size_t least : {0, 1200, 3800, 8000}) {
+    datagrams_.assign(std::min<std::size_t>(70, 70'000 / (least + 300)), {});
+    for (Outgoing& each : datagrams_)
+      each.payload = Bytes(noise).subspan(random.next() % 64, least + random.next() % 300);
+    datagrams_.back().is_held = true;
+    socket_->send(datagrams_);
+    for (std::span rest(datagrams_); !rest.empty();) {
+      ASSERT_TRUE(wait_any_readable({socket_->fd()}, clock_now() + std::chrono::seconds(5)));
+      for (const auto& [bytes, waited] : socket_->receive()) {
+        std::vector<std::byte> sent;
+        append(sent, bytes_of(rest.front().sealed_header()));
+        append(sent, rest.front().payload);
+        ASSERT_LE(sent.size(), bytes.size());
+        sent.resize(bytes.size());  // Padding shows nothing of earlier trains.
+        ASSERT_TRUE(std::ranges::equal(bytes, sent));
+        rest = rest.subspan(1);
+      }
+    }
+  }
 }
 
 TEST_F(RefusingKernel, ThatTakesNoTrainOf64GetsShorterOnes) {

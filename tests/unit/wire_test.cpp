@@ -4,11 +4,37 @@
 
 #include "fake_node.hpp"
 #include "property.hpp"
+#include "transport/udp/checksum.hpp"
 
 namespace landfall::test {
 namespace {
 
 using std::chrono::milliseconds;
+
+std::uint32_t extend_by_bits(std::uint32_t crc, Bytes bytes) {
+  for (const std::byte byte : bytes) {
+    crc ^= std::to_integer<std::uint32_t>(byte);
+    for (int bit = 0; bit < 8; ++bit) crc = crc >> 1 ^ (crc & 1) * 0x82f63b78;
+  }
+  return crc;
+}
+
+TEST(Checksum, IsCrc32cAtEverySizeAndCopiesNoByteMore) {
+  ASSERT_EQ(~extend_by_bits(~0U, std::as_bytes(std::span(std::string_view("123456789")))),
+            0xe3069283);
+  const Message source = noise(9100, 1);
+  for (std::size_t size = 0; size < 9000; size += size < 1100 ? 1 : 131) {
+    const Bytes bytes = Bytes(source).subspan(size % 67, size);
+    const auto seed = static_cast<std::uint32_t>(hash_of(size));
+    const std::uint32_t crc = extend_by_bits(seed, bytes);
+    ASSERT_EQ(extend(seed, bytes), crc) << size;
+    Message copy(size + 128);
+    Message wanted = copy;
+    std::ranges::copy(bytes, &wanted[size % 61]);
+    ASSERT_EQ(copy_and_extend(seed, &copy[size % 61], bytes), crc) << size;
+    ASSERT_EQ(copy, wanted) << size;
+  }
+}
 
 RC_GTEST_PROP(Seal, OpensOnlyWholeAndAtItsOwnAddress, (std::uint64_t number)) {
   static const FakeNode kNode(0, 3);
@@ -155,6 +181,40 @@ TEST(EmulatedLink, HoldsAVoteUntilADatagramForItsPeerHasPassed) {
   std::vector<std::pair<int, bool>> order;
   for (const Outgoing& each : link.pending()) order.emplace_back(each.header.number, each.is_held);
   EXPECT_EQ(order, (decltype(order){{2, false}, {3, false}, {1, false}, {0, true}}));
+}
+
+TEST(Egress, SendsARunAsItWouldItsDatagramsOneByOne) {
+  constexpr std::size_t kCut = 1000;
+  const Message block = noise(40 * kCut + 7);
+  for (const NetworkProfile& profile : {NetworkProfile{},
+                                        kLight,
+                                        {.jitter = milliseconds(1), .reorder = 0.3},
+                                        {.loss = 0.1, .duplicate = 0.1, .corrupt = 0.1}}) {
+    const auto leaving = [&](bool is_run) {
+      FakeNode fake(0, 2);
+      fake.uplink.profile = profile;
+      Counts& counts = fake.status.threads[0].counts;
+      Egress egress(fake.node, 0, 0, counts, fake.uplink);
+      egress.begin(fake.now);
+      Header header{.kind = Kind::put, .flags = kEndsPut, .number = 5, .address = {.region = 7}};
+      if (is_run) egress.send_run(1, header, block, kCut);
+      for (Bytes rest = block; !is_run && !rest.empty(); ++header.number) {
+        const Bytes piece = rest.first(std::min(kCut, rest.size()));
+        rest = rest.subspan(piece.size());
+        header.flags = rest.empty() ? kEndsPut : 0;
+        egress.send(1, header, piece);
+        header.address.offset += kCut;
+      }
+      egress.release_delayed();
+      Message all;
+      for (const Sent& sent : FakeNode::take_pending(egress)) {
+        append(all, bytes_of(sent.header));
+        append(all, sent.payload);
+      }
+      return std::tuple(all, counts.datagrams.get(), counts.udp_bytes.get());
+    };
+    EXPECT_TRUE(leaving(true) == leaving(false));
+  }
 }
 
 TEST(Egress, KeepsToItsRateAndDropsWhatWouldQueueTooLong) {

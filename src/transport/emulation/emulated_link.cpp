@@ -35,6 +35,29 @@ void EmulatedLink::send(const Outgoing& datagram) {
   impair(copy);
 }
 
+void EmulatedLink::send_alike(const Outgoing& first, std::size_t count) {
+  const bool only_reorders = profile_.delay == Duration{} && profile_.rate == 0 &&
+                             profile_.loss == 0 && profile_.duplicate == 0 && profile_.corrupt == 0;
+  const double reorder = profile_.jitter > Duration::zero() ? profile_.reorder : 0;
+  const std::size_t size = first.payload.size();
+  for (std::size_t index = 0; index < count; ++index) {
+    const auto move_on = [&](Outgoing& datagram) {
+      datagram.header.number += index;
+      datagram.header.address.offset += index * size;
+      datagram.payload = {first.payload.data() + index * size, size};
+    };
+    // Most need only one draw, and are made where they stay.
+    if (Random ahead = random_; only_reorders && held_ == 0 && !ahead.chance(reorder)) {
+      random_ = ahead;
+      move_on(pending_.emplace_back(first));
+    } else {
+      Outgoing datagram = first;
+      move_on(datagram);
+      send(datagram);
+    }
+  }
+}
+
 void EmulatedLink::impair(const Outgoing& datagram) {
   if (random_.chance(profile_.loss)) return;
   const std::optional<Time> departure = pass_rate_limit(datagram);

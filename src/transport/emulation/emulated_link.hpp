@@ -33,6 +33,8 @@ class EmulatedLink {
   /// Makes pending what was delayed until `now`.
   void begin(Time now);
   void send(const Outgoing& datagram);
+  /// Sends `first` and those that follow it in its block, which are as long.
+  void send_alike(const Outgoing& first, std::size_t count);
   /// A copy that lasts until clear().
   Bytes keep(Bytes bytes);
 

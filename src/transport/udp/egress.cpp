@@ -76,6 +76,17 @@ void Egress::send_run(int peer, const Header& header, Bytes payload, std::size_t
   const PathLimits::Limit path = limit(peer);
   Outgoing datagram = stamp(peer, header, payload, path.takes_trains);
   datagram.header.flags &= ~kFlagsOfLast;
+  datagram.payload = payload.first(std::min(cut, payload.size()));
+  if (payload.size() > cut && pacer_.rate() == 0 && is_within(datagram.payload, path.mtu)) {
+    // All but the last are alike, and are stamped and counted once.
+    const std::size_t count = (payload.size() - 1) / cut;
+    pacer_.on_send(count * datagram.size(), now_);
+    stamp_whole(datagram, count);
+    link_.send_alike(datagram, count);
+    datagram.header.number += count;
+    datagram.header.address.offset += count * cut;
+    payload = payload.subspan(count * cut);
+  }
   for (; payload.size() > cut; payload = payload.subspan(cut)) {
     datagram.payload = payload.first(cut);
     send_within(datagram, path.mtu);
@@ -131,11 +142,15 @@ void Egress::send_fragment(Outgoing whole, std::uint32_t crc, std::size_t offset
   send_whole(whole);
 }
 
-void Egress::send_whole(Outgoing& datagram) {
+void Egress::stamp_whole(Outgoing& datagram, std::size_t count) {
   address(datagram.header, datagram.payload, node_.job.key, self_, datagram.peer, thread_);
-  counts_.datagrams.add();
-  counts_.udp_bytes.add(datagram.size());
-  meter_.on_send(node_of(datagram.peer), datagram.route.rail, datagram.size());
+  counts_.datagrams.add(count);
+  counts_.udp_bytes.add(count * datagram.size());
+  meter_.on_send(node_of(datagram.peer), datagram.route.rail, datagram.size(), count);
+}
+
+void Egress::send_whole(Outgoing& datagram) {
+  stamp_whole(datagram, 1);
   link_.send(datagram);
 }
 

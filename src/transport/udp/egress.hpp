@@ -101,6 +101,8 @@ class Egress {
   void send_within(Outgoing& datagram, int mtu);
   void send_fragments(const Outgoing& whole, int mtu);
   void send_fragment(Outgoing whole, std::uint32_t crc, std::size_t offset, std::size_t size);
+  /// Addresses it, and counts it `count` times.
+  void stamp_whole(Outgoing& datagram, std::size_t count);
   void send_whole(Outgoing& datagram);
 
   const Node& node_;

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "transport/udp/checksum.hpp"
 
 namespace landfall {
 namespace {
@@ -16,6 +17,9 @@ constexpr std::size_t kInlets = 4;
 /// So much is checksummed before the kernel copies it. With four trains at a time, the first had
 /// left the cache, and the copy took twice as long.
 constexpr std::size_t kBytesPerSend = 32 << 10;
+/// The kernel copies a train of smaller datagrams faster from one buffer than from their parts.
+/// Larger ones it clears less room for if it is told to cut them. See journal/one-pass.md.
+constexpr std::size_t kLargeSegment = 4 << 10;
 /// A full send buffer drains in far less, unless the link is down.
 constexpr int kSendWaitMs = 5;
 
@@ -105,6 +109,7 @@ UdpSocket::UdpSocket(SourcePorts ports, const EngineConfig& config, int thread, 
       mtus_(status.paths, config.job),
       counts_(counts),
       clock_{clock_now(), wall_clock()},
+      outlet_(std::make_unique_for_overwrite<std::byte[]>(kBytesPerSend + kTrainBytes)),
       rooms_(std::make_unique_for_overwrite<TrainRoom[]>(kInlets)),
       inlets_(std::make_unique_for_overwrite<Inlet[]>(kInlets)),
       arrivals_(kInlets) {}
@@ -139,10 +144,9 @@ void UdpSocket::send_now(std::span<const Outgoing> datagrams) {
   for (std::size_t bytes = 0; !datagrams.empty();) {
     if (bytes == 0) forget_trains();
     const Route route = datagrams[0].route;
-    const std::size_t length = config_.offload && datagrams[0].may_join_train
-                                   ? train_length(datagrams, longest_train_)
-                                   : 1;
-    add_train(datagrams.first(length));
+    const bool may_cut = config_.offload && datagrams[0].may_join_train;
+    const std::size_t length = may_cut ? train_length(datagrams, longest_train_) : 1;
+    add_train(datagrams.first(length), may_cut);
     datagrams = datagrams.subspan(length);
     bytes += length * trains_.back().segment;
     if (bytes < kBytesPerSend && !datagrams.empty() && datagrams[0].route == route) continue;
@@ -151,7 +155,7 @@ void UdpSocket::send_now(std::span<const Outgoing> datagrams) {
     if (to_send_singly_.empty()) continue;
     forget_trains();
     for (const std::span<const Outgoing> train : std::exchange(to_send_singly_, {})) {
-      for (const Outgoing& datagram : train) add_train({&datagram, 1});
+      for (const Outgoing& datagram : train) add_train({&datagram, 1}, false);
     }
     send_trains(route);
   }
@@ -159,12 +163,26 @@ void UdpSocket::send_now(std::span<const Outgoing> datagrams) {
 
 void UdpSocket::forget_trains() {
   trains_.clear();
+  outlet_used_ = 0;
   headers_.clear();
   parts_.clear();
   messages_.clear();
 }
 
-void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
+void UdpSocket::add_parts(const Outgoing& datagram, std::size_t padding) {
+  parts_.push_back(part_of(bytes_of(headers_.emplace_back(datagram.sealed_header()))));
+  if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
+  if (padding != 0) parts_.push_back(part_of(Bytes(kPadding).first(padding)));
+}
+
+void UdpSocket::add_copy(const Outgoing& datagram, std::size_t padding) {
+  std::byte* to = &outlet_[outlet_used_];
+  datagram.write_sealed(to);
+  std::fill_n(to + datagram.size(), padding, std::byte{});
+  outlet_used_ += datagram.size() + padding;
+}
+
+void UdpSocket::add_train(std::span<const Outgoing> datagrams, bool may_cut) {
   const auto segment =
       static_cast<std::uint16_t>(std::ranges::max(datagrams, {}, &Outgoing::size).size());
   const int peer = datagrams[0].peer;
@@ -175,21 +193,24 @@ void UdpSocket::add_train(std::span<const Outgoing> datagrams) {
       thread_ == kRankSocket ? config_.rank_ports[peer] : config_.addresses[node].ports[thread_];
   Train train{datagrams,     parts_.size(), node, segment, link(node, rail).take_confirmation(),
               {end.ip, port}};
+  train.is_cut = datagrams.size() > 1 || (may_cut && segment >= kLargeSegment);
   const bool is_timed = config_.job.rails > 1;
   const std::uint32_t now = is_timed ? stamp_of(clock_now()) : 0;
+  const bool is_copied = segment < kLargeSegment && copies_in_passing();
+  const std::size_t start = outlet_used_;
   for (const Outgoing& datagram : datagrams) {
-    headers_.push_back(is_timed ? timed(datagram, now).sealed_header() : datagram.sealed_header());
-    parts_.push_back(part_of(bytes_of(headers_.back())));
-    if (!datagram.payload.empty()) parts_.push_back(part_of(datagram.payload));
     const std::size_t padding = &datagram == &datagrams.back() ? 0 : segment - datagram.size();
-    if (padding != 0) parts_.push_back(part_of(Bytes(kPadding).first(padding)));
+    const auto add = [&](const Outgoing& ready) {
+      is_copied ? add_copy(ready, padding) : add_parts(ready, padding);
+    };
+    is_timed ? add(timed(datagram, now)) : add(datagram);
   }
+  if (is_copied) parts_.push_back(part_of({&outlet_[start], outlet_used_ - start}));
 
   mmsghdr message{};
   message.msg_hdr.msg_iovlen = parts_.size() - train.first_part;
   std::size_t& used = message.msg_hdr.msg_controllen;
-  if (datagrams.size() > 1)
-    used += write_control(train.control.data(), SOL_UDP, UDP_SEGMENT, segment);
+  if (train.is_cut) used += write_control(train.control.data(), SOL_UDP, UDP_SEGMENT, segment);
   // With several rails, the socket that listens is bound to no one address.
   if (end.card != 0 || config_.job.rails > 1)
     used += write_source(&train.control[used], config_.ends[config_.node][rail].ip,
@@ -286,8 +307,7 @@ bool UdpSocket::on_misfit(const Train& train, int error, Time now) {
   const std::optional<int> mtu = ports_.route_mtu(train.node, train.datagrams[0].route.rail);
   if (!mtu) return false;
   const int bytes = train.segment + config_.ends[train.node][0].ip.header_bytes();
-  const bool was_train = train.datagrams.size() > 1;
-  if (was_train && bytes <= *mtu) {
+  if (train.is_cut && bytes <= *mtu) {
     to_send_singly_.push_back(train.datagrams);
     // Older kernels count the headers against their limit of 64 segments.
     if (error == EINVAL && train.datagrams.size() > kShortTrain) {
@@ -296,7 +316,7 @@ bool UdpSocket::on_misfit(const Train& train, int error, Time now) {
     }
   }
   if (bytes <= mtus_.limit(train.node, now).mtu)
-    mtus_.on_refusal(train.node, bytes, was_train, *mtu, now);
+    mtus_.on_refusal(train.node, bytes, train.is_cut, *mtu, now);
   return true;
 }
 

@@ -64,6 +64,7 @@ class UdpSocket {
     std::uint16_t segment = 0;
     bool confirms = false;  ///< It tells the kernel that its neighbour is alive.
     SocketAddress address;
+    bool is_cut = false;  ///< It asks for segmentation, which the kernel may refuse.
     alignas(cmsghdr)
         std::array<char, CMSG_SPACE(sizeof segment) + CMSG_SPACE(sizeof(in6_pktinfo))> control = {};
   };
@@ -81,7 +82,9 @@ class UdpSocket {
   std::size_t read_trains();
   void send_now(std::span<const Outgoing> datagrams);
   void forget_trains();
-  void add_train(std::span<const Outgoing> datagrams);
+  void add_parts(const Outgoing& datagram, std::size_t padding);
+  void add_copy(const Outgoing& datagram, std::size_t padding);
+  void add_train(std::span<const Outgoing> datagrams, bool may_cut);
   void send_trains(Route route);
   bool await_room(int source, const Train& train);
   /// Empties the queue of errors, and says whether it held any from ICMP. This must follow every
@@ -110,6 +113,9 @@ class UdpSocket {
   std::vector<std::span<const Outgoing>> to_send_singly_;
   std::vector<Route> full_routes_;  ///< This send() has waited for them in vain.
   std::vector<Refused> refused_;
+
+  std::unique_ptr<std::byte[]> outlet_;  ///< The trains of one send that are built in one piece.
+  std::size_t outlet_used_ = 0;
 
   std::unique_ptr<TrainRoom[]> rooms_;
   std::unique_ptr<Inlet[]> inlets_;

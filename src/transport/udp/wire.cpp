@@ -1,16 +1,12 @@
 #include "transport/udp/wire.hpp"
 
-#include <isa-l/crc.h>
-
-#include "base/vector_state.hpp"
+#include "transport/udp/checksum.hpp"
 
 namespace landfall {
 namespace {
 
-std::uint32_t extend(std::uint32_t crc, Bytes bytes) {
-  auto* start = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  [[maybe_unused]] const VectorStateGuard guard;
-  return bytes.empty() ? crc : crc32_iscsi(start, static_cast<int>(bytes.size()), crc);
+std::uint32_t crc_without_payload(const Header& addressed) {
+  return extend(addressed.crc, bytes_of(addressed).subspan(sizeof addressed.crc));
 }
 
 std::uint32_t seed_for(int node, int thread) {
@@ -38,9 +34,15 @@ void address(Header& header, Bytes payload, const JobKey& key, int from, int to,
 
 Header Outgoing::sealed_header() const {
   Header sealed = header;
-  if (!is_sealed)
-    sealed.crc = extend(extend(header.crc, bytes_of(header).subspan(sizeof header.crc)), payload);
+  if (!is_sealed) sealed.crc = extend(crc_without_payload(header), payload);
   return sealed;
+}
+
+void Outgoing::write_sealed(std::byte* to) const {
+  std::memcpy(to, &header, sizeof header);
+  const std::uint32_t crc =
+      copy_and_extend(crc_without_payload(header), to + sizeof header, payload);
+  if (!is_sealed) std::memcpy(to + offsetof(Header, crc), &crc, sizeof crc);
 }
 
 void seal(Header& header, Bytes payload, const JobKey& key, int from, int to, int thread) {
@@ -49,18 +51,14 @@ void seal(Header& header, Bytes payload, const JobKey& key, int from, int to, in
 }
 
 std::optional<Datagram> unseal(Bytes bytes, const JobMap& job, int node, int thread) {
-  std::optional<Datagram> datagram;
-  if (bytes.size() < sizeof(Header)) return datagram;
-  auto& [header, payload] = datagram.emplace();
+  if (bytes.size() < sizeof(Header)) return std::nullopt;
+  Header header;
   std::memcpy(&header, bytes.data(), sizeof header);
   const std::size_t size = sizeof header + header.length;
   if (size <= bytes.size() && is_from_peer(header, job, node, thread) &&
-      extend(seed_for(node, thread), bytes.first(size).subspan(sizeof header.crc)) == header.crc) {
-    payload = bytes.subspan(sizeof header, header.length);
-  } else {
-    datagram.reset();
-  }
-  return datagram;
+      extend(seed_for(node, thread), bytes.first(size).subspan(sizeof header.crc)) == header.crc)
+    return Datagram{header, bytes.subspan(sizeof header, header.length)};
+  return std::nullopt;
 }
 
 }  // namespace landfall

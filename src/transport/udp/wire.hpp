@@ -176,6 +176,8 @@ struct Outgoing {
 
   std::size_t size() const { return sizeof header + payload.size(); }
   Header sealed_header() const;
+  /// That and the payload, in one pass.
+  void write_sealed(std::byte* to) const;
 };
 
 inline constexpr std::size_t kIpAndUdpHeaders = 28;

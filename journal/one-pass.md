@@ -1,0 +1,41 @@
+# One pass over each byte
+
+## The problem
+
+At an MTU of 1,500, 4 nodes of one rank took 328 µs for blocks of 128 KiB, and a bare sketch 179. ISA-L was a tenth of a rank's time.
+The kernel's copy into packets took four times as long as the sketch's, since a train had 88 parts.
+
+## The method
+
+Equal runs on a busy machine differ by a third, which hides a gain of 3%. So one job changed between the variants every 17 to 130 ms,
+by the machine's clock, and each step counted for the variant that it ran under. Two such runs mostly agree within 1.5%.
+Figures are changes of the slowest rank's step, as a trimmed mean, under the profile `light`.
+
+## Sending
+
+Four cores of a busy Zen 5, 4 nodes of one rank, ordinary memory. Each row includes those above it, and has two runs.
+
+| Change, % | 1,500: 8 KiB | 128 KiB | 2 MiB | 9,000: 8 KiB | 128 KiB | 2 MiB |
+|---|---|---|---|---|---|---|
+| Our own CRC32C, which folds with VPCLMULQDQ | -1.9, -0.4 | -4.7, -3.3 | -3.6, -5.5 | +0.4, +0.5 | -0.5, -0.6 | -1.3, -1.3 |
+| It copies the train into one buffer | -4.7, -4.0 | -9.6, -9.5 | -5.6, -9.7 | 0, -0.4 | -1.5, -0.8 | +2.0, +1.2 |
+| A run is stamped and counted once | -5.3, -4.5 | -10.4, -11.2 | -6.8, -11.1 | -0.8, -0.2 | -2.0, -1.2 | -0.1, +0.6 |
+
+So only datagrams under 4 KiB are copied, and only with AVX-512: [a copy apart from the checksum lost](trains.md#what-lost).
+That entry also found our own CRC no faster than ISA-L's. Here a loop took 42 ns for 1,472 bytes against 63, and 221 for 8 KiB against 230.
+From cold memory the fused loop took twice as long as the checksum alone, so it reads 2 KiB ahead. That gained 2 to 5% for lanes at 8×16.
+
+## The fixed cost of a send and a read
+
+A small step is 8 sends of 7 to 8 µs, of which the kernel has nearly all. A read takes 2 µs and an empty one 0.7, where the sketch's take 1.2 and 0.4.
+All of the transport's own functions were 5% of the samples, half of that in idle passes, and none had over 0.5%.
+
+| 8 KiB, MTU 9,000; four runs | Change, % | |
+|---|---|---|
+| A lone datagram of 4 KiB or more asks for segmentation too | -5.5, +0.6, -4.1, -2.3 | Kept. The kernel then takes parts of pages, and does not clear a room of 16 KiB. |
+| A connected socket for each peer | -3.5, -4.5, -3.8, -2.5 | It saves a look-up of the route, but needs a descriptor and a source port for each peer, which `--port` cannot name. |
+| `sendto` for `sendmmsg` | -3.4, +0.5, -1.1, +0.7 | No gain |
+| One socket to send from, apart from the one that is read | -3.4, +3.3, -0.9, +0.6 | No gain |
+| `recvmsg` for `recvmmsg` after an empty read | -3.3, +3.4, -0.5, +1.6 | No gain |
+
+So what is left at 8 KiB is the number of sends.
