@@ -16,7 +16,6 @@ namespace {
 
 std::uint32_t extend_anywhere(std::uint32_t crc, Bytes bytes) {
   auto* start = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  [[maybe_unused]] const VectorStateGuard guard;
   return bytes.empty() ? crc : crc32_iscsi(start, static_cast<int>(bytes.size()), crc);
 }
 
@@ -115,7 +114,9 @@ bool copies_in_passing() {
 #endif
 }
 
+// Below -O2, GCC leaves the vector registers in use as ISA-L does.
 std::uint32_t extend(std::uint32_t crc, Bytes bytes) {
+  [[maybe_unused]] const VectorStateGuard guard;
 #ifdef __x86_64__
   if (copies_in_passing()) return extend_by_folding<false>(crc, nullptr, bytes);
 #endif
@@ -123,6 +124,7 @@ std::uint32_t extend(std::uint32_t crc, Bytes bytes) {
 }
 
 std::uint32_t copy_and_extend(std::uint32_t crc, std::byte* to, Bytes bytes) {
+  [[maybe_unused]] const VectorStateGuard guard;
 #ifdef __x86_64__
   if (copies_in_passing()) return extend_by_folding<true>(crc, to, bytes);
 #endif
