@@ -25,8 +25,8 @@ std::string name_dissent(const VoteHeader& decision) {
   if (name_call(one) != name_call(other))
     return differs("the operation", name_call(one), name_call(other));
 
-  static constexpr std::array kScalars = {"i8",  "i16", "i32", "i64", "u8",
-                                          "u16", "u32", "u64", "f32", "f64"};
+  static constexpr std::array kScalars = {"i8",  "i16", "i32", "i64", "u8",          "u16",
+                                          "u32", "u64", "f32", "f64", "located i64", "located f64"};
   static constexpr std::array kReductions = {"sum", "min", "max"};
   const auto name = [](const auto& names, auto value) {
     return names[static_cast<std::size_t>(value) % names.size()];
