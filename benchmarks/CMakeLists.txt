@@ -8,6 +8,9 @@ find_package(MPI REQUIRED COMPONENTS CXX)
 add_executable(mpi-bench mpi_bench.cpp)
 target_link_libraries(mpi-bench PRIVATE landfall_bench_loop MPI::MPI_CXX)
 
+add_executable(ocean-halo ocean_halo.cpp)
+target_link_libraries(ocean-halo PRIVATE landfall fmt::fmt MPI::MPI_CXX)
+
 add_executable(live-objects live_objects.cpp)
 target_link_libraries(live-objects PRIVATE landfall fmt::fmt)
 
