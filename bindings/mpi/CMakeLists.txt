@@ -33,7 +33,7 @@ function(add_backend libraries folders)
   add_library(${target} MODULE
     blocks.cpp call.cpp collective_calls.cpp communicator_calls.cpp datatype.cpp dispatch.cpp
     environment_calls.cpp failure.cpp fault_watch.cpp grid.cpp interpose.cpp mismatch.cpp
-    observed_calls.cpp
+    left_bytes.cpp observed_calls.cpp
     options.cpp own_self.cpp packer.cpp progress.cpp report.cpp request_calls.cpp requests.cpp
     rounds.cpp runtime.cpp scratch.cpp size_rule.cpp teams.cpp transfer.cpp)
   target_compile_definitions(${target} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)

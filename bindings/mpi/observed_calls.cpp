@@ -1,23 +1,18 @@
 // Calls that MPI runs, and that matter to the report or leave MPI with work to do.
 
 #include <tuple>
-#include <type_traits>
 
 #include "interpose.hpp"
+#include "left_bytes.hpp"
 #include "runtime.hpp"
 
 namespace landfall::mpi {
 namespace {
 
 /// Whether this rank is the one to count a collective.
-template <class Communicator = MPI_Comm>
-bool is_first_of(Register handle) {
+bool is_first_of(MPI_Comm communicator) {
   int rank = 0;
-  if constexpr (std::is_pointer_v<Communicator>) {
-    PMPI_Comm_rank(reinterpret_cast<Communicator>(handle), &rank);
-  } else {
-    PMPI_Comm_rank(static_cast<Communicator>(handle), &rank);
-  }
+  PMPI_Comm_rank(communicator, &rank);
   return rank == 0;
 }
 
@@ -45,8 +40,13 @@ int observe(Words... words) {
   constexpr std::size_t kIndex = index_of(name.text);
   Sample sample{kIndex, role.is_collective ? Outcome::never_carried : Outcome::point_to_point};
   const int status = run();
-  if (role.is_collective && status == MPI_SUCCESS) {
-    sample.counts = is_first_of(std::array{words...}.rbegin()[role.begins_work ? 1 : 0]);
+  const std::array all{words...};
+  if (status == MPI_SUCCESS && role.is_collective) {
+    const auto communicator = to_handle<MPI_Comm>(all.rbegin()[role.begins_work ? 1 : 0]);
+    sample.counts = is_first_of(communicator);
+    sample.sent_bytes = bytes_of_collective(name.text, all, communicator);
+  } else if (status == MPI_SUCCESS) {
+    sample.sent_bytes = bytes_of_send(name.text, all);
   }
   runtime->record(sample);
   return status;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
 #include <vector>
 
 #include "failure.hpp"
@@ -46,6 +47,7 @@ std::string Report::text(MPI_Comm world) const {
   const std::vector<std::uint64_t> nanoseconds = reduced(nanoseconds_, MPI_MAX, world);
 
   std::uint64_t all_carried = 0;
+  std::uint64_t carried_bytes = 0;
   std::uint64_t all_made = 0;
   std::string shares;
   std::string table;
@@ -63,11 +65,17 @@ std::string Report::text(MPI_Comm world) const {
     const std::uint64_t carried = calls[function * kOutcomes];
     if (made > 0) shares += fmt::format(", {} {} of {}", name, carried, made);
     all_carried += carried;
+    carried_bytes += bytes[function * kOutcomes];
     all_made += made;
   }
-  return fmt::format("landfall: carried {} of {} MPI calls{}\n  {:<26}{:>10}{:>14}{:>11}\n{}",
-                     all_carried, all_made, shares, "function", "calls", "MB sent", "seconds",
-                     table);
+  const std::uint64_t all_calls = std::reduce(calls.begin(), calls.end());
+  const std::uint64_t all_bytes = std::reduce(bytes.begin(), bytes.end());
+  return fmt::format(
+      "landfall: left {} of {} calls to MPI, with {:.3f} of {:.3f} MB\n"
+      "landfall: carried {} of {} MPI calls of the kinds that it takes{}\n"
+      "  {:<26}{:>10}{:>14}{:>11}\n{}",
+      all_calls - all_carried, all_calls, (all_bytes - carried_bytes) / 1e6, all_bytes / 1e6,
+      all_carried, all_made, shares, "function", "calls", "MB sent", "seconds", table);
 }
 
 }  // namespace landfall::mpi

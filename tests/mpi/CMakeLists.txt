@@ -60,6 +60,8 @@ function(add_c_tests library)
   add_mpi_test(LeftToMpi.OnAnInterCommunicator succeeds
                "MPI_Allgather +2 .* left to MPI: on an inter-communicator"
                FILTER LeftToMpi.OnAnInter*)
+  add_mpi_test(LeftToMpi.AreReported succeeds "left 20 of 21 calls to MPI, with 0.348 of 0.384 MB"
+               FILTER LeftToMpi.AreReported)
   set(settings LANDFALL_MPI_LEAVE=gatherv,MPI_Alltoallw LANDFALL_MPI_MIN_BLOCK=1k)
   add_mpi_test(LeftToMpi.ByTheSettings succeeds
                "carried 17 of 27 .*MPI_Alltoall 1 of 2, MPI_Ialltoall 0 of 1.*MPI_Gatherv 0 of 2"

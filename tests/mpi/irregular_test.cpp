@@ -27,6 +27,39 @@ TEST(LeftToMpi, OnAnInterCommunicator) {
   MPI_Comm_free(&half);
 }
 
+// Each of six ranks has 6 kB carried, and leaves 1 + 1 + 1 + 6 + 6 + 2 + 3 + 4 + 34 to MPI.
+TEST(LeftToMpi, AreReported) {
+  constexpr int kCount = 250;
+  const int size = size_of(MPI_COMM_WORLD);
+  std::vector<int> send(40 * kCount);
+  std::vector<int> receive(send.size());
+  MPI_Comm ring = MPI_COMM_NULL;
+  MPI_Cart_create(MPI_COMM_WORLD, 1, &size, std::array{1}.data(), 0, &ring);
+  MPI_Alltoall(send.data(), kCount, MPI_INT, receive.data(), kCount, MPI_INT, ring);
+  MPI_Bcast(send.data(), kCount, MPI_INT, 0, ring);
+  MPI_Allreduce(MPI_IN_PLACE, send.data(), kCount, MPI_INT, MPI_SUM, ring);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Iscan(send.data(), receive.data(), kCount, MPI_INT, MPI_SUM, ring, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Reduce_scatter_block(send.data(), receive.data(), kCount, MPI_INT, MPI_SUM, ring);
+  const std::vector<int> counts(size, kCount);
+  MPI_Reduce_scatter(send.data(), receive.data(), counts.data(), MPI_INT, MPI_SUM, ring);
+  MPI_Neighbor_alltoall(send.data(), kCount, MPI_INT, receive.data(), kCount, MPI_INT, ring);
+  const std::array twice{2 * kCount, 2 * kCount};
+  const std::array offsets{0, 2 * kCount};
+  MPI_Neighbor_alltoallv(send.data(), std::array{kCount, 2 * kCount}.data(), offsets.data(), MPI_INT,
+                         receive.data(), std::array{2 * kCount, kCount}.data(), offsets.data(), MPI_INT, ring);
+  const std::array types{MPI_INT, MPI_INT};
+  const std::array<MPI_Aint, 2> places{0, 8 * kCount};
+  MPI_Neighbor_alltoallw(send.data(), twice.data(), places.data(), types.data(), receive.data(),
+                         twice.data(), places.data(), types.data(), ring);
+  const int rank = rank_in(ring);
+  MPI_Sendrecv(send.data(), 34 * kCount, MPI_INT, (rank + 1) % size, 0, receive.data(), 34 * kCount,
+               MPI_INT, MPI_ANY_SOURCE, 0, ring, MPI_STATUS_IGNORE);
+  MPI_Send(send.data(), kCount, MPI_INT, MPI_PROC_NULL, 0, ring);
+  MPI_Comm_free(&ring);
+}
+
 TEST(Irregular, WhenOneRankUsesAbsoluteAddresses) {
   const int rank = rank_in(MPI_COMM_WORLD);
   std::vector<int> ranks(size_of(MPI_COMM_WORLD));
