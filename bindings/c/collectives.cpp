@@ -19,7 +19,7 @@ using landfall::c::unwrap;
 namespace {
 
 static_assert(static_cast<int>(Pattern::broadcast) == LF_PATTERN_BROADCAST - LF_PATTERN_ALLTOALL);
-static_assert(static_cast<int>(Scalar::f64) == LF_F64 - LF_I8);
+static_assert(static_cast<int>(Scalar::complex_f64) == LF_COMPLEX_F64 - LF_I8);
 static_assert(static_cast<int>(Reduction::max) == LF_MAX - LF_SUM);
 
 std::size_t product(std::size_t count, std::size_t bytes) {
@@ -190,7 +190,7 @@ lf_status lf_gatherv(lf_team* team, const void* send, size_t count, void* receiv
 lf_status lf_allreduce(lf_team* team, void* values, size_t count, lf_scalar type,
                        lf_reduction reduction) {
   return guarded([&] {
-    unwrap(team).allreduce(values, count, to_enum<Scalar>(type, LF_I8, LF_F64, "type"),
+    unwrap(team).allreduce(values, count, to_enum<Scalar>(type, LF_I8, LF_COMPLEX_F64, "type"),
                            to_enum<Reduction>(reduction, LF_SUM, LF_MAX, "reduction"));
   });
 }
@@ -200,7 +200,7 @@ lf_status lf_allreduce_array(lf_team* team, void* values, size_t bytes, lf_shape
   return guarded([&] {
     const Team& members = unwrap(team);
     members.allreduce({static_cast<std::byte*>(values), bytes}, to_layout({}, array, members),
-                      to_enum<Scalar>(type, LF_I8, LF_F64, "type"),
+                      to_enum<Scalar>(type, LF_I8, LF_COMPLEX_F64, "type"),
                       to_enum<Reduction>(reduction, LF_SUM, LF_MAX, "reduction"));
   });
 }

@@ -9,7 +9,7 @@ module landfall2_c_types
     enumerator :: LF_INTERNAL = 99
     enumerator :: ALLTOALL = 100, ALLTOALLV, ALLGATHER, ALLGATHERV, SCATTER, SCATTERV, GATHER
     enumerator :: GATHERV, BROADCAST
-    enumerator :: LF_I8 = 200, LF_I16, LF_I32, LF_I64, LF_F32 = 208, LF_F64
+    enumerator :: LF_I8 = 200, LF_I16, LF_I32, LF_I64, LF_F32 = 208, LF_F64, LOCATED_I64, LOCATED_F64
     enumerator :: LF_SUM = 300, LF_MIN, LF_MAX
     enumerator :: LF_SIGNAL_SET = 400, LF_SIGNAL_ADD
     enumerator :: LF_EQUAL = 500, LF_NOT_EQUAL, LF_GREATER, LF_AT_LEAST, LF_LESS, LF_AT_MOST

@@ -21,6 +21,7 @@ module landfall
   use landfall2_grids, only: lf_decomposition, lf_decompose, lf_decompose_evenly, &
     lf_decomposition_box, lf_decomposition_free, lf_grid_array, lf_plan_transpose, lf_halo, &
     lf_plan_halo, lf_halo_run, lf_halo_release, lf_halo_start, lf_halo_test, lf_halo_wait, lf_halo_free
+  use landfall2_located
   use landfall2_join_mpi
   use landfall2_i8
   use landfall2_i16

@@ -21,8 +21,8 @@ Handle to_handle(Register word) {
   }
 }
 
-// What this rank has handed to a call that MPI has run without an error, for the report. `words` are
-// its arguments.
+// What this rank has handed to a call that MPI has run without an error, for the report. `words`
+// are its arguments.
 
 std::uint64_t bytes_of_send(std::string_view name, std::span<const Register> words);
 /// 0 on an inter-communicator, where some arguments may be anything.

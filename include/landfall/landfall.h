@@ -223,7 +223,32 @@ enum {
   LF_PATTERN_BROADCAST
 };
 typedef int lf_scalar;
-enum { LF_I8 = 200, LF_I16, LF_I32, LF_I64, LF_U8, LF_U16, LF_U32, LF_U64, LF_F32, LF_F64 };
+enum {
+  LF_I8 = 200,
+  LF_I16,
+  LF_I32,
+  LF_I64,
+  LF_U8,
+  LF_U16,
+  LF_U32,
+  LF_U64,
+  LF_F32,
+  LF_F64,
+  /* They have only LF_MIN and LF_MAX, which give the lowest place of equal values. */
+  LF_LOCATED_I64,
+  LF_LOCATED_F64,
+  /* They have only LF_SUM. */
+  LF_COMPLEX_F32,
+  LF_COMPLEX_F64
+};
+/** A value and where it is: a rank, or the index of a cell. */
+typedef struct lf_located_i64 {
+  int64_t value, place;
+} lf_located_i64;
+typedef struct lf_located_f64 {
+  double value;
+  int64_t place;
+} lf_located_f64;
 typedef int lf_reduction;
 enum { LF_SUM = 300, LF_MIN, LF_MAX };
 

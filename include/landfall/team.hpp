@@ -108,12 +108,12 @@ class LANDFALL_API Team {
                  Reduction reduction) const;
 
   template <Elements R>
-  requires Number<ElementOf<R>>
+  requires Reducible<ElementOf<R>>
   void allreduce(R&& values, Reduction reduction) const {
     allreduce(std::ranges::data(values), std::ranges::size(values), scalar_of<ElementOf<R>>(),
               reduction);
   }
-  template <Number T>
+  template <Reducible T>
   [[nodiscard]] T allreduce(T value, Reduction reduction) const {
     allreduce(&value, 1, scalar_of<T>(), reduction);
     return value;

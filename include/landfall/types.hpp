@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <complex>
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
@@ -31,17 +32,49 @@ template <class R, class S>
 concept ReceiverOf = Elements<R> && std::same_as<ElementOf<R>, ElementOf<S>> &&
     std::ranges::output_range<R, ElementOf<R>>;
 
-/// What allreduce combines: integers of 1 to 8 bytes, float and double.
+/// Integers of 1 to 8 bytes, float and double.
 template <class T>
 concept Number = std::is_arithmetic_v<T> && !std::same_as<std::remove_cv_t<T>, bool> &&
                  sizeof(T) <= 8 && (std::integral<T> || sizeof(T) >= 4);
+
+/// A value and where it is: a rank, or the index of a cell. Reduction::min and max give the extreme
+/// value with its place, and of equal values the lowest place.
+template <class T>
+requires std::same_as<T, double> || std::same_as<T, std::int64_t>
+struct Located {
+  T value = 0;
+  std::int64_t place = 0;
+
+  bool operator==(const Located&) const = default;
+};
+
+/// All that allreduce takes. Complex numbers only sum.
+template <class T>
+concept Reducible =
+    Number<T> || std::same_as<T, std::complex<float>> || std::same_as<T, std::complex<double>> ||
+    std::same_as<T, Located<double>> || std::same_as<T, Located<std::int64_t>>;
 
 /// What the atomics work on: integers of 4 or 8 bytes.
 template <class T>
 concept Word = std::integral<T> &&(sizeof(T) == 4 || sizeof(T) == 8);
 
 enum class Reduction : std::uint8_t { sum, min, max };
-enum class Scalar : std::uint8_t { i8, i16, i32, i64, u8, u16, u32, u64, f32, f64 };
+enum class Scalar : std::uint8_t {
+  i8,
+  i16,
+  i32,
+  i64,
+  u8,
+  u16,
+  u32,
+  u64,
+  f32,
+  f64,
+  located_i64,
+  located_f64,
+  complex_f32,
+  complex_f64
+};
 enum class Signal : std::uint8_t { set, add };
 enum class Compare : std::uint8_t { equal, not_equal, greater, at_least, less, at_most };
 enum class Atomic : std::uint8_t { add, swap, bit_and, bit_or, bit_xor, compare_swap };
@@ -52,8 +85,11 @@ enum class TransferId : std::uint64_t {};
 /// Names a hook that runs before each checkpoint.
 enum class HookId : std::uint64_t {};
 
-template <Number T>
+template <Reducible T>
 constexpr Scalar scalar_of() {
+  if (std::same_as<T, Located<double>>) return Scalar::located_f64;
+  if (std::same_as<T, Located<std::int64_t>>) return Scalar::located_i64;
+  if (!Number<T>) return sizeof(T) == 8 ? Scalar::complex_f32 : Scalar::complex_f64;
   if (std::is_floating_point_v<T>) return sizeof(T) == 4 ? Scalar::f32 : Scalar::f64;
   const int width = sizeof(T) == 8 ? 3 : static_cast<int>(sizeof(T) / 2);
   return static_cast<Scalar>(width + (std::is_signed_v<T> ? 0 : 4));

@@ -130,8 +130,9 @@ bool needs_wide_sums(const Arguments& arguments) {
 }
 
 bool fits_in_votes(const Values& values, const Arguments& arguments) {
-  const std::size_t each = needs_wide_sums(arguments) ? kWideSumBytes : values.element_bytes();
-  return values.size() / values.element_bytes() <= kMaxVoteValues / each;
+  const std::size_t scalar = size_of(arguments.scalar);
+  return values.size() / scalar <=
+         kMaxVoteValues / (needs_wide_sums(arguments) ? kWideSumBytes : scalar);
 }
 
 /// As CompoundCall::vote.
@@ -214,21 +215,27 @@ void reduce_in_slices(Team::State& team, const Values& values, const Arguments& 
 }  // namespace
 
 void Team::allreduce(void* values, std::size_t count, Scalar type, Reduction reduction) const {
-  if (count > SIZE_MAX / 16)
+  if (count > SIZE_MAX / 32)
     throw Error(Code::invalid_argument, "allreduce: `count` is impossible for `values`");
-  const std::size_t element_bytes = type > Scalar::f64 ? 0 : size_of(type);
+  const std::size_t element_bytes = type > Scalar::complex_f64 ? 0 : size_of(type);
   allreduce({static_cast<std::byte*>(values), count * element_bytes}, {}, type, reduction);
 }
 
 void Team::allreduce(std::span<std::byte> buffer, const Layout& layout, Scalar type,
                      Reduction reduction) const {
-  if (type > Scalar::f64 || reduction > Reduction::max) {
+  if (type > Scalar::complex_f64 || reduction > Reduction::max) {
     throw Error(Code::invalid_argument,
                 "allreduce: `type` or `reduction` is none of the known ones");
   }
+  if (is_complex(type) && reduction != Reduction::sum)
+    throw Error(Code::invalid_argument, "allreduce: complex numbers have only a sum");
+  if (is_located(type) && reduction == Reduction::sum)
+    throw Error(Code::invalid_argument, "allreduce: values with places have only a min and a max");
   if (buffer.data() == nullptr && !buffer.empty())
     throw Error(Code::invalid_argument, "allreduce: `values` is null");
   const Values values(*state_->session(), buffer, layout, size_of(type));
+  // To the votes, a complex number is two real ones.
+  if (is_complex(type)) type = type == Scalar::complex_f32 ? Scalar::f32 : Scalar::f64;
   const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, values.size()};
   state_->run_whole([&] {
     if (fits_in_votes(values, arguments)) return reduce_in_votes(*state_, values, arguments);

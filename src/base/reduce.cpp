@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <tuple>
 
 #include "base/float_mode.hpp"
 
@@ -29,8 +30,14 @@ auto with_type(Scalar type, Visitor visit) {
     case Scalar::u64:
       return visit(std::uint64_t{});
     case Scalar::f32:
+    case Scalar::complex_f32:
       return visit(float{});
+    case Scalar::located_i64:
+      return visit(Located<std::int64_t>{});
+    case Scalar::located_f64:
+      return visit(Located<double>{});
     case Scalar::f64:
+    case Scalar::complex_f64:
       break;
   }
   return visit(double{});
@@ -60,6 +67,19 @@ T combine(T total, T next) {
   }
 }
 
+/// By a total order, so that any order of the members gives the same bits.
+template <Reduction kHow, class T>
+Located<T> combine(Located<T> total, Located<T> next) {
+  const auto rank_of = [](const Located<T>& each) {
+    auto height = std::bit_cast<std::int64_t>(each.value);
+    const std::int64_t bits = height;
+    if constexpr (std::is_floating_point_v<T>) height ^= height < 0 ? INT64_MAX : 0;
+    if (kHow == Reduction::max) height = ~height;
+    return std::tuple(std::isnan(each.value) ? INT64_MIN : height, each.place, bits);
+  };
+  return rank_of(next) < rank_of(total) ? next : total;
+}
+
 template <Reduction kHow, class T>
 void combine_all(std::byte* total, Bytes next) {
   for (std::size_t at = 0; at + sizeof(T) <= next.size(); at += sizeof(T)) {
@@ -75,12 +95,12 @@ void combine_all(std::byte* total, Bytes next) {
 }  // namespace
 
 std::size_t size_of(Scalar type) {
-  return with_type(type, [](auto value) { return sizeof value; });
+  return (is_complex(type) ? 2 : 1) * with_type(type, [](auto value) { return sizeof value; });
 }
 
 void reduce_into(std::byte* total, Bytes next, Scalar type, Reduction reduction) {
   std::optional<DefaultFloatMode> mode;
-  if (type == Scalar::f32 || type == Scalar::f64) mode.emplace();
+  if (type >= Scalar::f32) mode.emplace();
   with_type(type, [&](auto value) {
     using T = decltype(value);
     if (reduction == Reduction::sum) combine_all<Reduction::sum, T>(total, next);

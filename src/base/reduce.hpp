@@ -5,6 +5,9 @@
 
 namespace landfall {
 
+constexpr bool is_complex(Scalar type) { return type >= Scalar::complex_f32; }
+constexpr bool is_located(Scalar type) { return type > Scalar::f64 && !is_complex(type); }
+
 std::size_t size_of(Scalar type);
 
 /// Combines `next` into `total`, element by element. Both have the same size, and any alignment.

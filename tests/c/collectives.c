@@ -156,6 +156,11 @@ void test_allreduce(lf_job* job) {
   double sums[2] = {lf_rank(job), 0.5};
   OK(lf_allreduce(world, sums, 2, LF_F64, LF_SUM));
   CHECK(sums[0] == 10 && sums[1] == 2.5);
+  OK(lf_allreduce(world, sums, 1, LF_COMPLEX_F64, LF_SUM));
+  CHECK(sums[0] == 50 && sums[1] == 12.5);
+  lf_located_f64 highest = {lf_rank(job) % 3, 100 - lf_rank(job)};
+  OK(lf_allreduce(world, &highest, 1, LF_LOCATED_F64, LF_MAX));
+  CHECK(highest.value == 2 && highest.place == 98);
   CHECK_EXTREMES(int8_t, LF_I8, -2, 2);
   CHECK_EXTREMES(int16_t, LF_I16, -2, 2);
   CHECK_EXTREMES(int32_t, LF_I32, -2, 2);

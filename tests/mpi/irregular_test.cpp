@@ -47,8 +47,9 @@ TEST(LeftToMpi, AreReported) {
   MPI_Neighbor_alltoall(send.data(), kCount, MPI_INT, receive.data(), kCount, MPI_INT, ring);
   const std::array twice{2 * kCount, 2 * kCount};
   const std::array offsets{0, 2 * kCount};
-  MPI_Neighbor_alltoallv(send.data(), std::array{kCount, 2 * kCount}.data(), offsets.data(), MPI_INT,
-                         receive.data(), std::array{2 * kCount, kCount}.data(), offsets.data(), MPI_INT, ring);
+  MPI_Neighbor_alltoallv(send.data(), std::array{kCount, 2 * kCount}.data(), offsets.data(),
+                         MPI_INT, receive.data(), std::array{2 * kCount, kCount}.data(),
+                         offsets.data(), MPI_INT, ring);
   const std::array types{MPI_INT, MPI_INT};
   const std::array<MPI_Aint, 2> places{0, 8 * kCount};
   MPI_Neighbor_alltoallw(send.data(), twice.data(), places.data(), types.data(), receive.data(),

@@ -228,6 +228,57 @@ TEST(FewSlices, IncludeThePutsOfAMemberThatEntersLast) {
   }
 }
 
+TEST(Calls, AllreduceSumsComplexNumbers) {
+  TestJob job;
+  const auto size = static_cast<float>(job.size());
+  for (const std::size_t count : {1, 16, 17, 30'001}) {
+    std::vector values(count, std::complex(1.0F, static_cast<float>(job.rank())));
+    job.world().allreduce(values, Reduction::sum);
+    EXPECT_EQ(std::ranges::count(values, std::complex(size, size * (size - 1) / 2)), count);
+  }
+  const std::complex one(1.0, -1.0);
+  EXPECT_EQ(job.world().allreduce(one, Reduction::sum), one * double{size});
+  EXPECT_TRUE(fails(Code::invalid_argument, "only a sum",
+                    [&] { std::ignore = job.world().allreduce(one, Reduction::max); }));
+}
+
+template <class T>
+void check_places(const Team& team, Reduction reduction, std::size_t count) {
+  const auto located = [](int rank, std::size_t index) {
+    return Located<T>{static_cast<T>(value_of<std::int8_t>(rank, index) % 3),
+                      value_of<std::int64_t>(rank, index)};
+  };
+  std::vector<Located<T>> values(count);
+  std::vector<Located<T>> wanted(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    values[i] = wanted[i] = located(team.rank(), i);
+    for (int rank = 0; rank < team.size(); ++rank) {
+      const auto [value, place] = located(rank, i);
+      if (value == wanted[i].value ? place < wanted[i].place
+                                   : (value < wanted[i].value) == (reduction == Reduction::min))
+        wanted[i] = {value, place};
+    }
+  }
+  team.allreduce(values, reduction);
+  EXPECT_TRUE(values == wanted) << count;
+}
+
+TEST(Calls, AllreduceGivesThePlaceOfAnExtreme) {
+  TestJob job;
+  const Team& world = job.world();
+  const int last = job.size() - 1;
+  for (const Reduction reduction : {Reduction::min, Reduction::max}) {
+    check_places<double>(world, reduction, reduction == Reduction::min ? 64 : 65);
+    check_places<std::int64_t>(world, reduction, reduction == Reduction::min ? 5'001 : 64);
+    const double value = job.rank() == last ? std::nan("") : job.rank();
+    EXPECT_EQ(world.allreduce(Located<double>{value, job.rank()}, reduction).place, last);
+  }
+  const Located<double> zero{job.rank() == last ? -0.0 : 0.0, job.rank()};
+  EXPECT_EQ(world.allreduce(zero, Reduction::min).place, last);
+  EXPECT_TRUE(fails(Code::invalid_argument, "only a min and a max",
+                    [&] { std::ignore = world.allreduce(zero, Reduction::sum); }));
+}
+
 /// P5. The victim may have voted in the first step, so only the second shows that it is gone.
 TEST(FewSlices, FailOnAllIfAMemberEndsBeforeTheLastEnters) {
   for (const int victim : kOddOnes) {

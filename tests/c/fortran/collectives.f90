@@ -180,8 +180,15 @@ contains
     real(real32) :: f32
     real(real64) :: f64
     complex(real32) :: c32(2)
+    type(lf_located_f64) :: fastest
+    type(lf_located_i64) :: least(3)
     integer :: stat
 
+    fastest = lf_located_f64(-abs(me - 3.0_real64), me)
+    least = lf_located_i64(mod(me + 1, 2), me)
+    call lf_allreduce(world, fastest, LF_MAX)
+    call lf_allreduce(world, least(::2), LF_MIN)
+    call check(fastest%place == 3 .and. all(least%place == [1, me, 1]), "places")
     i8 = int(me - 2, int8)
     i16 = int(300 * me, int16)
     i64 = [me * 2_int64**40, -1_int64]
