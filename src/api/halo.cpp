@@ -76,7 +76,7 @@ class HaloPlan::State {
   void start() {
     Session::Call call(session_, kName, next_step());
     begin(call, "start");
-    call.poll();  // A neighbour that was there first rings no bell.
+    call.poll();
   }
 
   void run() {
@@ -176,11 +176,9 @@ class HaloPlan::State {
   void begin(Session::Call& call, const char* name) {
     if (phase_ == Phase::started) refuse(name);
     phase_ == Phase::idle ? open(call) : call.flush_all();
-    call.await_unlocked([&] { exchange_->pack_remote(); });
+    call.await_unlocked([&] { exchange_->pack(); });
     exchange_->start();
     phase_ = Phase::started;
-    if (exchange_->needs_socket()) call.poll();
-    call.await_unlocked([&] { exchange_->pack_local(); });
   }
 
   void await(Session::Call& call) {

@@ -10,6 +10,9 @@ namespace {
 
 /// The thread that copies also answers the rank's peers.
 constexpr std::uint64_t kMostTakenInAPass = 256 << 10;
+/// A copy for a neighbour lies in that one's cache from its last use, and to fetch it back only to
+/// overwrite it cost a fifth from this size on. See journal/halos.md.
+constexpr std::uint64_t kLeastStreamed = 16 << 10;
 
 /// What travels for a block. An empty one would signal nothing.
 std::uint64_t carried(const ScatteredBlock& block) {
@@ -21,15 +24,13 @@ std::uint64_t carried(const ScatteredBlock& block) {
 class Mailbox {
  public:
   explicit Mailbox(const ScatteredBlock& block)
-      : half_(round_up(kStampBytes + carried(block), kCacheLine)) {}
+      : half_(kCacheLine + round_up(carried(block), kCacheLine)) {}
 
   std::uint64_t bytes() const { return kCacheLine + 2 * half_; }
   std::uint64_t stamp_at(std::uint64_t step) const { return kCacheLine + step % 2 * half_; }
-  std::uint64_t copy_at(std::uint64_t step) const { return stamp_at(step) + kStampBytes; }
+  std::uint64_t copy_at(std::uint64_t step) const { return stamp_at(step) + kCacheLine; }
 
  private:
-  static constexpr std::uint64_t kStampBytes = 16;
-
   std::uint64_t half_;
 };
 
@@ -86,20 +87,19 @@ void HaloExchange::retire() {
   for (const Link& link : local_) word_at(own(link)).store(0);
 }
 
-void HaloExchange::pack_remote() const {
-  for (const Link& link : remote_)
-    link.send.pack(arrays_, own(link) + Mailbox(link.send).copy_at(step_));
-}
-
-void HaloExchange::pack_local() const {
+/// Neighbours on the node come first, so that they can copy while this rank sends.
+void HaloExchange::pack() const {
   const Node& node = parts_.node;
   for (const Link& link : local_) {
     const Mailbox mailbox(link.send);
-    link.send.pack(arrays_, own(link) + mailbox.copy_at(step_));
+    link.send.pack(arrays_, own(link) + mailbox.copy_at(step_),
+                   link.send.bytes() >= kLeastStreamed);
     word_at(own(link) + mailbox.stamp_at(step_)).store(stamp(step_));
     Bell& bell = node.ranks[node.job.places[link.rank].local].queues->caller_bell;
     if (bell.has_dozers()) node.waker.wake_rank(bell);
   }
+  for (const Link& link : remote_)
+    link.send.pack(arrays_, own(link) + Mailbox(link.send).copy_at(step_), false);
 }
 
 void HaloExchange::prepare() {

@@ -24,7 +24,7 @@ struct HaloParts {
 /// A block of step n + 1 shows that its source has all of step n. So a rank keeps two copies of
 /// what it sends, and needs neither a vote nor an acknowledgment to use one again.
 ///
-/// A step goes: release(), pack_remote(), start(), pack_local(), and passes until is_idle().
+/// A step goes: release(), pack(), start(), and passes until is_idle().
 class HaloExchange final : private Region {
  public:
   /// Takes all the memory that its steps need. The links have world ranks.
@@ -38,10 +38,9 @@ class HaloExchange final : private Region {
 
   /// Gives up the margins of these arrays. Their list lasts until the step is over.
   void release(ScatteredBlock::Arrays arrays);
+  /// Only this may run beside a pass.
+  void pack() const;
   void start() { state_ = State::started; }
-  // Only these two may run beside a pass.
-  void pack_remote() const;
-  void pack_local() const;
   /// For one that is not started, or once the node has halted. It no longer touches the arrays.
   void retire();
 

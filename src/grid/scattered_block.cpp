@@ -25,9 +25,9 @@ void ScatteredBlock::add(std::size_t array, Section section, std::uint64_t eleme
   parts_.push_back({array, std::move(packing), end});
 }
 
-void ScatteredBlock::pack(Arrays arrays, std::byte* packed) const {
+void ScatteredBlock::pack(Arrays arrays, std::byte* packed, bool is_bulk) const {
   for (std::uint64_t start = 0; const Part& part : parts_) {
-    part.packing.pack(arrays[part.array].data(), 0, {packed + start, part.end - start});
+    part.packing.pack(arrays[part.array].data(), 0, {packed + start, part.end - start}, is_bulk);
     start = part.end;
   }
 }

@@ -13,8 +13,8 @@ class ScatteredBlock {
   void add(std::size_t array, Section section, std::uint64_t element_bytes);
 
   std::uint64_t bytes() const { return parts_.empty() ? 0 : parts_.back().end; }
-  /// `packed` has room for bytes().
-  void pack(Arrays arrays, std::byte* packed) const;
+  /// `packed` has room for bytes(). Long rows go past the cache if the copy `is_bulk`.
+  void pack(Arrays arrays, std::byte* packed, bool is_bulk) const;
   /// Takes the block's bytes from `offset` on, and ignores any beyond its end.
   void unpack(Bytes packed, std::uint64_t offset, Arrays arrays) const;
 

@@ -55,9 +55,8 @@ void PlayedHalo::release() {
 
 void PlayedHalo::start() {
   release();
-  exchange_->pack_remote();
+  exchange_->pack();
   exchange_->start();
-  exchange_->pack_local();
 }
 
 bool PlayedHalo::conclude() {
