@@ -108,6 +108,13 @@ lf_status lf_mark_unfinished(lf_job* job) {
   return guarded([&] { unwrap(job).mark_unfinished(); });
 }
 
+lf_status lf_should_stop(lf_job* job, bool* stops, double reserve_seconds) {
+  return guarded([&] {
+    required(stops, "stops");
+    *stops = unwrap(job).should_stop(std::chrono::duration<double>(reserve_seconds));
+  });
+}
+
 lf_status lf_register_output(lf_job* job, FILE* stream) {
   return guarded([&] { unwrap(job).register_output(stream); });
 }

@@ -5,7 +5,7 @@ module landfall2_checkpoint_disk
   use landfall2_job
   implicit none
   private
-  public :: lf_step_on_disk, lf_wait_for_disk, lf_mark_unfinished
+  public :: lf_step_on_disk, lf_wait_for_disk, lf_mark_unfinished, lf_should_stop
 
   interface lf_step_on_disk
     module procedure step_on_disk_64, step_on_disk_32
@@ -28,6 +28,13 @@ module landfall2_checkpoint_disk
     integer(c_int) function c_mark_unfinished(job) bind(c, name="lf_mark_unfinished")
       import
       type(c_ptr), value :: job
+    end function
+
+    integer(c_int) function c_should_stop(job, stops, reserve) bind(c, name="lf_should_stop")
+      import
+      type(c_ptr), value :: job
+      logical(c_bool), intent(inout) :: stops
+      real(c_double), value :: reserve
     end function
   end interface
 
@@ -78,5 +85,22 @@ contains
     integer, intent(out), optional :: stat
 
     call conclude("lf_mark_unfinished", c_mark_unfinished(job%handle), stat)
+  end subroutine
+
+  subroutine lf_should_stop(job, stops, reserve_seconds, stat)
+    type(lf_job), intent(in) :: job
+    logical, intent(out) :: stops
+    integer, intent(in), optional :: reserve_seconds
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+    logical(c_bool) :: is_due
+    real(c_double) :: reserve
+
+    is_due = .false.
+    reserve = 60
+    if (present(reserve_seconds)) reserve = real(reserve_seconds, c_double)
+    status = c_should_stop(job%handle, is_due, reserve)
+    stops = is_due
+    call conclude("lf_should_stop", status, stat)
   end subroutine
 end module

@@ -22,9 +22,11 @@ int main(void) {
   const lf_array state[] = {{&sum, sizeof sum}};
   uint64_t step = 0;
   check(lf_restore(job, &step, state, 1, NULL));
-  for (const uint64_t last = step + SHIFT; step < last && step < STEPS;) {
+  bool stops = false;
+  for (const uint64_t last = step + SHIFT; step < last && step < STEPS && !stops;) {
     sum += (double)++step;
-    if (step % 10 == 0) check(lf_checkpoint(job, step, state, 1));
+    check(lf_should_stop(job, &stops, 60));
+    if (stops || step % 10 == 0) check(lf_checkpoint(job, step, state, 1));
   }
   if (step < STEPS) check(lf_mark_unfinished(job));
 

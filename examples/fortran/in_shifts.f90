@@ -8,7 +8,7 @@ program in_shifts
   type(lf_job) :: job
   double precision, target :: total
   integer :: step, last, on_disk, name_length
-  logical :: is_safe
+  logical :: is_safe, stops
 
   call lf_join(job)
   call get_environment_variable("LANDFALL_JOB", length=name_length)
@@ -17,10 +17,12 @@ program in_shifts
   step = 0
   call lf_restore(job, step, [lf_array(total)])
   last = min(step + shift, steps)
-  do while (step < last)
+  stops = .false.
+  do while (step < last .and. .not. stops)
     step = step + 1
     total = total + step
-    if (mod(step, 10) == 0) call lf_checkpoint(job, step, [lf_array(total)])
+    call lf_should_stop(job, stops)
+    if (stops .or. mod(step, 10) == 0) call lf_checkpoint(job, step, [lf_array(total)])
   end do
   if (step < steps) call lf_mark_unfinished(job)
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdio>
 #include <functional>
 #include <iosfwd>
@@ -280,6 +281,10 @@ class LANDFALL_API Job {
   /// For a program that stops early. The run does not count as finished when the job leaves, so the
   /// next one goes on from its checkpoint on disk. All ranks call it.
   void mark_unfinished();
+  /// Collective over the world. Whether to checkpoint and leave now: some rank has got SIGTERM,
+  /// SIGHUP or SIGUSR1, or the next call might leave less than `reserve` of Slurm's allocation. If
+  /// so, it calls mark_unfinished(). From the first call on, those signals end no rank.
+  bool should_stop(std::chrono::duration<double> reserve = std::chrono::minutes(1));
 
   /// Throws the error that ended the job, if one has. For loops that poll without other calls.
   void check() const;

@@ -150,6 +150,10 @@ LANDFALL_API lf_status lf_wait_for_disk(lf_job* job, bool* on_disk);
 /** For a program that stops early. The run does not count as finished at lf_leave, so the next one
  * goes on from its checkpoint on disk. All ranks call it. */
 LANDFALL_API lf_status lf_mark_unfinished(lf_job* job);
+/** Whether to checkpoint and leave now: some rank has got SIGTERM, SIGHUP or SIGUSR1, or the next
+ * call might leave less than `reserve_seconds` of Slurm's allocation. If so, it calls
+ * lf_mark_unfinished. From the first call on, those signals end no rank. It is collective. */
+LANDFALL_API lf_status lf_should_stop(lf_job* job, bool* stops, double reserve_seconds);
 /** Declares an output file of this rank, which is open for appending. Checkpoints flush it, sync it
  * and save its length. A restore cuts it back, or this call does if it comes later. It may be
  * closed at any time. If the job can restart or resume, a checkpoint is refused while a file is

@@ -116,6 +116,17 @@ bool Job::wait_for_disk() {
       [&] { return prepare(*this, world, Operation::wait_for_disk).wait_for_disk(); });
 }
 
+bool Job::should_stop(std::chrono::duration<double> reserve) {
+  check();
+  if (!(reserve.count() >= 0))  // NOLINT(readability-simplify-boolean-expr): it may be NaN.
+    throw Error(Code::invalid_argument, "should_stop: `reserve` is negative");
+  std::optional<StopRequests>& requests = session_->registration->stop_requests;
+  if (!requests) requests.emplace();
+  const bool stops = world_.allreduce(requests->is_due(reserve) ? 1 : 0, Reduction::max) != 0;
+  if (stops) mark_unfinished();
+  return stops;
+}
+
 void Job::mark_unfinished() {
   const Session::Call call(*session_);
   session_->registration->is_unfinished = true;

@@ -110,6 +110,7 @@ Job::~Job() {
   const ScopeExit frees([&] {
     session_->checkpoint_hooks.clear();  // A hook may own a buffer, and so the session.
     session_->outputs->clear();
+    session_->registration->stop_requests.reset();
     Session::Call(*session_, Session::Call::Finishing{}).release_port();
     if (session_->checkpoints) session_->checkpoints->end(false);
     // After a failure the engine stays a while, to pass on the verdict.

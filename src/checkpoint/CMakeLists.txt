@@ -11,7 +11,7 @@ set_target_properties(landfall-writer PROPERTIES
 add_library(landfall_checkpoint OBJECT array_forms.cpp checkpoints.cpp disk_copies.cpp exit_status.cpp
                                        flush_fortran.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
                                        last_flush.cpp parts.cpp registration.cpp reshaping.cpp
-                                       writer_line.cpp)
+                                       stop_requests.cpp writer_line.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
                                                  landfall_grid
                                           PRIVATE PkgConfig::SODIUM)

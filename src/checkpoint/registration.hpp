@@ -5,6 +5,7 @@
 
 #include "bootstrap/fields.hpp"
 #include "checkpoint/disk/format.hpp"
+#include "checkpoint/stop_requests.hpp"
 #include "landfall/bootstrap.hpp"
 
 namespace landfall {
@@ -50,6 +51,7 @@ struct Registration {
   std::string checkpoint_dir;
   disk::Identity identity;     ///< Without the name and the ranks.
   bool is_unfinished = false;  ///< The program has said that its run is to go on after this Job.
+  std::optional<StopRequests> stop_requests;  ///< From its first should_stop().
 };
 
 }  // namespace landfall

@@ -130,7 +130,7 @@ void add_restart_options(CLI::App& app, RestartPolicy& policy) {
   };
   add("--max-restarts", "N",
       "After a failure start all ranks again, from their last checkpoint, up to N times "
-      "(default: 0)",
+      "without progress in between (default: 0)",
       policy.max_restarts, 1'000'000);
   add("--spare-nodes", "K",
       "Further launchers, with the next node ranks, that wait to replace a lost one (default: 0)",

@@ -185,6 +185,18 @@ int main(int argc, char** argv) try {
       if (step == "wait_for_disk") job.wait_for_disk();
       if (step == "barrier") job.world().barrier();
       if (step == "die") std::raise(SIGKILL);
+      if (step == "fail") return 1;
+      if (step == "raise") std::raise(std::stoi(value));
+      if (step == "handle")
+        std::signal(SIGUSR1, [](int) { std::ignore = ::write(1, "handled\n", 8); });
+      if (step == "ask")
+        state->say(job.should_stop(std::chrono::seconds(std::stoi(value))) ? "stops" : "goes on");
+      if (step == "run") {
+        state->say("running");
+        std::uint64_t done = 1;
+        for (; !job.should_stop(); ++done) ::usleep(1000);
+        state->save(done);
+      }
       if (step == "write") output << value << '\n' << std::flush;
       if (step == "open") {
         output.open(value, std::ios::app);

@@ -79,6 +79,7 @@ void AttemptAgreement::receive(Status status) {
   if (news.run == self_.run) {
     if (news.run != 0) state_.join_run(news.run, news.roll);
     self_.input = std::max(self_.input, news.input);
+    budget_.hear_headway(news.headway);
     self_.all_have_disk &= news.all_have_disk;
     if (const LauncherId& heir = news.will.heir;
         heir.incarnation != 0 && !roster_[heir].has_exited())
@@ -283,6 +284,7 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
   if (plan.is_first || plan.follows != self_.history.ballot) state_.member_since = plan.ballot;
   pace_.begin_pace(state_.member_since == plan.ballot);
   budget_.begin_attempt();
+  budget_.hear_headway(plan.headway);
   self_.proxies.clear();
   self_.history = {plan.ballot, plan.tag,   plan.restarts, place_in(plan, self_.launcher),
                    plan.base,   plan.faults};

@@ -73,6 +73,7 @@ class AttemptAgreement {
   /// Whether it waits out an outage of a network, which it does without a limit.
   bool awaits_data_network() const { return state_.outage_since.has_value(); }
 
+  RestartBudget& budget() { return budget_; }
   const RestartBudget& budget() const { return budget_; }
   RunTies& runs() { return runs_; }
   const RunTies& runs() const { return runs_; }

@@ -51,6 +51,7 @@ Prospect plan_without_memory(const Prospect& loss, const std::vector<const Statu
     forget(copies.emplace_back(*each).history);
     if (std::ranges::count(successors, each) > 0) {
       copies.back().history = theirs;
+      copies.back().headway.merge({.forgiven = each->vote.forgiven});
       copies.back().vote.accepted += kUnrecordedBallots;
     }
     std::ranges::for_each(copies.back().inherited_histories, forget);

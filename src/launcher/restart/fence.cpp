@@ -19,7 +19,7 @@ constexpr Duration kTimeToDrainFilters = kTimeToFence * 2 / 5;
 void AttemptFence::advance(Time now) {
   const Duration gap = time_since_boot() - advanced_at_;
   advanced_at_ += gap;
-  if (gap >= silence_ && agreement_.budget().may_restart()) woke_at_ = now;
+  if (gap >= silence_ && agreement_.budget().may_others_restart()) woke_at_ = now;
   if (woke_at_ &&
       (now - *woke_at_ > silence_ + kCallingAgain + kTimeToFence ||
        agreement_.old_ranks().has_heard_enough_within(now - *woke_at_ - kTimeForOldNews)))

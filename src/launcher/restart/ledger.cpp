@@ -63,6 +63,7 @@ void Ledger::store(int rank, const Checkpoint& checkpoint, Deposit deposit) {
 }
 
 std::vector<Deposit> Ledger::confirm(const CheckpointId& id) {
+  if (note_confirmed_ && stored_.id == id) note_confirmed_(stored_);
   return remove_if([&](const Key& key, const Entry&) { return key.first < id; });
 }
 

@@ -45,6 +45,9 @@ class Ledger {
   void begin_attempt(int place, const Checkpoint& base = {});
   /// It is called before the rank hears that its piece is held.
   void on_store(std::function<void(const Checkpoint&)> note) { note_stored_ = std::move(note); }
+  void on_confirm(std::function<void(const Checkpoint&)> note) {
+    note_confirmed_ = std::move(note);
+  }
   void store(int rank, const Checkpoint& checkpoint, Deposit deposit);
   /// Gives up all earlier checkpoints, and returns what they held.
   std::vector<Deposit> confirm(const CheckpointId& id);
@@ -92,6 +95,7 @@ class Ledger {
   int place_ = 0;
   Checkpoint stored_;
   std::function<void(const Checkpoint&)> note_stored_;
+  std::function<void(const Checkpoint&)> note_confirmed_;
   std::map<Key, Entry> entries_;
 };
 

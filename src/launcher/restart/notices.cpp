@@ -21,8 +21,8 @@ std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules,
                                                           : "the beginning";
   if (plan.is_retry)
     return fmt::format("trying again from {}, which uses no restart: {}", base, plan.news);
-  return fmt::format("restart {} of {} from {}: {}", plan.restarts, rules.max_restarts, base,
-                     plan.news);
+  return fmt::format("restart {} of {} from {}: {}", plan.restarts,
+                     plan.headway.forgiven + rules.max_restarts, base, plan.news);
 }
 
 void tell_of_failure(const AttemptAgreement& agreement, const AttemptRules& rules, int interrupt,

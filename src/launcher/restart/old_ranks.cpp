@@ -30,7 +30,7 @@ void OldRanks::watch_fence() {
 bool OldRanks::may_be_replaced() const {
   const auto is_outvoted = [](const Status* each) { return each->outlook.is_outvoted; };
   const std::vector<const Status*>& guides = roster_.guides();
-  return budget_.may_restart() &&
+  return budget_.may_others_restart() &&
          (guides.empty() ? is_outvoted(&self_) : std::ranges::all_of(guides, is_outvoted));
 }
 

@@ -386,6 +386,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   plan.is_first = is_first;
   plan.is_retry = was_excused(idle) || has_move_failed(idle);
   plan.restarts = is_first ? 0 : latest.restarts + (plan.is_retry ? 0 : 1);
+  for (const Status* each : idle) plan.headway.merge(each->headway);
   Voters founders;
   for (const Status* each : chosen) founders[each->launcher] = each->incarnation;
   plan.roll = is_first ? first_roll(founders) : poll.roll();

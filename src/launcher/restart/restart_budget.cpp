@@ -7,19 +7,18 @@
 namespace landfall {
 
 bool RestartBudget::may_restart() const {
-  return self_.history.restarts < rules_.max_restarts && !self_.interrupted &&
-         !state_.job_has_failed;
+  return self_.history.restarts < last_restart() && !is_cancelled();
 }
 
 bool RestartBudget::may_run_again() const {
-  if (self_.interrupted || state_.job_has_failed) return false;
+  if (is_cancelled()) return false;
   const bool has_formed =
       self_.phase != LauncherPhase::idle && state_.progress != RankProgress::forming;
   return may_restart() || self_.history.is_excused || (!has_formed && may_have_an_excuse());
 }
 
 bool RestartBudget::is_spent() const {
-  return self_.history.ballot != 0 && self_.history.restarts >= rules_.max_restarts &&
+  return self_.history.ballot != 0 && self_.history.restarts >= last_restart() &&
          !self_.history.is_excused;
 }
 
@@ -28,6 +27,16 @@ void RestartBudget::end_unless_excused() {
   // The cause may be the last word of another launcher, which ends in the same way.
   const auto limit = fmt::format("; no restart is left (--max-restarts {})", rules_.max_restarts);
   state_.end(LauncherPhase::failed, self_.cause.substr(0, self_.cause.find(limit)) + limit);
+}
+
+void RestartBudget::note_confirmed(const Checkpoint& confirmed) {
+  const bool is_headway = self_.headway.is_passed_by(confirmed);
+  hear_headway({Headway::mark_of(confirmed), is_headway ? self_.history.restarts : 0});
+}
+
+void RestartBudget::hear_headway(const Headway& other) {
+  state_.has_news |= other.forgiven > self_.headway.forgiven;
+  self_.headway.merge(other);
 }
 
 void RestartBudget::judge_excuse(const Reaping& reaping) {
@@ -68,7 +77,7 @@ bool RestartBudget::may_have_an_excuse() const {
 
 bool RestartBudget::may_yet_be_excused() {
   History& own = self_.history;
-  if (!may_have_an_excuse() || self_.interrupted || state_.job_has_failed) return false;
+  if (!may_have_an_excuse() || is_cancelled()) return false;
   // A guide that was in the attempt fails the job, unless it hears of an excuse.
   bool others_may_know = std::ranges::any_of(
       roster_.guides(), [&](const Status* each) { return each->history.tag == own.tag; });

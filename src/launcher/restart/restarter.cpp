@@ -27,8 +27,18 @@ constexpr const char* kStatusMessage = "status";
 /// While other threads free memory, check the input or print.
 constexpr Duration kWorkPoll = 2ms;
 constexpr Duration kTimeToCallAgain = 5s;
+constexpr Duration kShortestBackoff = 500ms;
+constexpr Duration kLongestBackoff = 60s;
 /// A pass looks at every peer, so one for each message would cost the square of their number.
 constexpr Duration kPauseForEachPeer = 80us;
+
+/// The least time from one attempt's start to the next. A fault of the machine or the file system
+/// often passes, and would use up all restarts in a second.
+Duration backoff_before(const AttemptPlan& plan) {
+  const int in_a_row = plan.restarts - plan.headway.forgiven;
+  if (plan.is_retry || in_a_row < 2) return {};
+  return std::min<Duration>(kShortestBackoff * (1 << std::min(in_a_row - 2, 10)), kLongestBackoff);
+}
 
 /// A rank that has left its job still needs the other nodes until MPI_Finalize has returned.
 RankProgress progress_of(const Launch& launch, const Outcome& outcome) {
@@ -81,14 +91,18 @@ class Restarter {
                    launch.seat ? launch.seat->run : RunId{}, clock_now()),
         input_(settings.startup_timeout, meeting ? kShutdownSpread : 0s),
         checkpoints_(launch.layout, rules_.places, input_) {
+    checkpoints_.ledger().on_store([this](const Checkpoint& stored) {
+      agreement_.budget().note_stored(stored);
+      if (!legacy_) return;
+      agreement_.traces().note_stored(stored);
+      legacy_->keep(agreement_.status().trace);
+    });
+    checkpoints_.ledger().on_confirm(
+        std::bind_front(&RestartBudget::note_confirmed, &agreement_.budget()));
     if (!meeting) return;
     mesh_.emplace(party_of(launch, settings), agreement_.status().incarnation, *meeting, loop);
     probe_.emplace(agreement_.status().incarnation, settings, *meeting);
     handover_.emplace(*mesh_, agreement_, checkpoints_, settings.silence + kCallingAgain);
-    checkpoints_.ledger().on_store([this](const Checkpoint& stored) {
-      agreement_.traces().note_stored(stored);
-      if (legacy_) legacy_->keep(agreement_.status().trace);
-    });
   }
 
   int run() {
@@ -130,8 +144,9 @@ class Restarter {
     const Time since = clock_now();
     Time deadline = agreement_.deadline();
     if (mesh_) deadline = std::min({deadline, mesh_->deadline(), probe_->deadline()});
-    if (attempt_ && (attempt_->is_reaped || attempt_->holds_start))
-      deadline = std::min(deadline, since + kWorkPoll);
+    if (attempt_ && attempt_->is_reaped) deadline = std::min(deadline, since + kWorkPoll);
+    if (attempt_ && attempt_->holds_start)
+      deadline = std::min(deadline, std::max(since + kWorkPoll, starts_at_));
     if (attempt_ && !attempt_->is_reaped)
       deadline = std::min({deadline, attempt_->supervisor.deadline(), attempt_->fence.deadline()});
     const int ranks_fd = attempt_ ? attempt_->supervisor.fd() : -1;
@@ -282,9 +297,13 @@ class Restarter {
     const int place = agreement_.status().history.place;
     attempt_.emplace(*this, plan, place);
     if (plan.is_retry) attempt_->supervisor.set_retry(plan.ballot);
-    if (!plan.is_first && place == 0)
-      attempt_->line_is_written =
-          log_in_background(describe_restart(plan, rules_, agreement_.status().trace.has_folder));
+    starts_at_ = std::max(now, std::min(now, starts_at_) + backoff_before(plan));
+    if (!plan.is_first && place == 0) {
+      std::string line = describe_restart(plan, rules_, agreement_.status().trace.has_folder);
+      if (const auto pause = std::chrono::round<std::chrono::seconds>(starts_at_ - now); pause > 1s)
+        line += fmt::format("; it waits {} s, since attempts keep failing", pause.count());
+      attempt_->line_is_written = log_in_background(std::move(line));
+    }
     checkpoints_.begin_attempt(
         plan, attempt_->launch,
         place == 0 || rules_.succession().is_standing(agreement_.status().launcher));
@@ -309,8 +328,9 @@ class Restarter {
         agreement_.note_interrupt(input.trouble);
     } else if (input.is_checked) {
       agreement_.note_input(input.digest);
-      if (agreement_.votes().has_settled_votes() && agreement_.old_ranks().are_old_ranks_gone() &&
-          !(handover_ && handover_->holds_start()) && std::exchange(attempt_->holds_start, false))
+      if (clock_now() >= starts_at_ && agreement_.votes().has_settled_votes() &&
+          agreement_.old_ranks().are_old_ranks_gone() && !(handover_ && handover_->holds_start()) &&
+          std::exchange(attempt_->holds_start, false))
         attempt_->line.start();
     }
   }
@@ -329,7 +349,7 @@ class Restarter {
     checkpoints_.set_wants_to_move(bulletins.is_slow() && agreement_.pace().may_move());
     if (checkpoints_.have_stopped_to_move()) supervisor.fail("the job leaves a slow machine");
     bulletins.show(agreement_.pace().spares(), agreement_.status().history.restarts,
-                   rules_.max_restarts);
+                   agreement_.budget().last_restart());
   }
 
   void supervise(Time now) {
@@ -414,6 +434,7 @@ class Restarter {
   std::shared_ptr<const Roll> announced_roll_;
   EndedJobs ended_jobs_;
   Adviser adviser_;
+  Time starts_at_;  ///< The earliest for the ranks of the last attempt here.
   int interrupt_ = 0;
   int last_status_ = 0;
 };

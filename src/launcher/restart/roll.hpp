@@ -26,6 +26,8 @@ struct Vote {
   // The last attempt that a holder was a member of, or 0 if no restart may follow it.
   std::uint32_t ran = 0;
   int restarts = 0;
+  int forgiven = 0;                     ///< As in Headway.
+  int places = 0;                       ///< Of that attempt.
   std::array<std::uint32_t, 2> roll{};  ///< The newest version that it knew.
   std::uint64_t proxy = 0;  ///< The incarnation that may cast it too, as in Status::proxies.
 

@@ -16,15 +16,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, is_passed, is_shared)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, copy_of, has_folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, origin, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started, ran, restarts, roll, proxy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Headway, furthest, forgiven)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started, ran, restarts, forgiven,
+                                   places, roll, proxy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunTrace, run, ballot, ended, names, has_folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Electorate, voters, needed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, ballot, change, electorates)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Move, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, follows, tag, is_first, is_retry,
-                                   is_trial, restarts, members, lenders, roll, base, input, faults,
-                                   paces, move, news)
+                                   is_trial, restarts, headway, members, lenders, roll, base, input,
+                                   faults, paces, move, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
                                    has_succeeded, ranks_have_left, has_stopped, blamed_launcher,
                                    short_launcher, is_excused, saw_silence, was_slow, pace, paces,
@@ -43,9 +45,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, ro
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
                                    is_stalled, is_in_doubt, has_lost_name, all_have_disk, vote,
                                    recorded, trace, proxies, vouches, will, history,
-                                   inherited_histories, input, holdings, heard, unreachable,
-                                   doubtful, data_addresses, data_port, cause, newcomers, surveys,
-                                   outlook)
+                                   inherited_histories, input, headway, holdings, heard,
+                                   unreachable, doubtful, data_addresses, data_port, cause,
+                                   newcomers, surveys, outlook)
 
 namespace {
 

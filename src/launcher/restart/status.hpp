@@ -84,6 +84,25 @@ struct InputDigest {
   auto operator<=>(const InputDigest&) const = default;
 };
 
+/// How far a run has come. Each member only grows.
+struct Headway {
+  /// Of the furthest confirmed checkpoint: how many jobs have had one, and its step.
+  std::pair<std::uint64_t, std::uint64_t> furthest{};
+  int forgiven = 0;  ///< The restarts before it, which no longer count.
+
+  /// The first checkpoint only sets the mark, since it may be of the start or from the disk.
+  bool is_passed_by(const Checkpoint& checkpoint) const {
+    return furthest.first != 0 && mark_of(checkpoint) > furthest;
+  }
+  void merge(const Headway& other) {
+    furthest = std::max(furthest, other.furthest);
+    forgiven = std::max(forgiven, other.forgiven);
+  }
+  static std::pair<std::uint64_t, std::uint64_t> mark_of(const Checkpoint& checkpoint) {
+    return {checkpoint.names.size(), checkpoint.step};
+  }
+};
+
 /// A launcher as a plan's author saw it. If it has changed since, it refuses the plan.
 struct Member {
   int launcher = 0;
@@ -123,6 +142,7 @@ struct AttemptPlan {
   bool is_retry = false;  ///< It follows an attempt that is excused.
   bool is_trial = false;  ///< It runs across links that the probes take for dead.
   int restarts = 0;
+  Headway headway;
   std::vector<Member> members;  ///< By place.
   std::vector<Member> lenders;  ///< They run no ranks, and lend the votes that the members lack.
   Roll roll;
@@ -321,6 +341,7 @@ struct Status {
   /// store the newest checkpoint.
   std::vector<History> inherited_histories;
   InputDigest input;  ///< The longest that it has heard of.
+  Headway headway;    ///< The same.
   std::vector<Holding> holdings;
   Incarnations heard;  ///< Sorted, and with its own.
   /// Those that it probes, and does not reach on the data network. During an attempt, node 0 probes

@@ -67,6 +67,8 @@ void VoteKeeper::inform_successor() {
       state_.progress == RankProgress::left || history.has_succeeded || history.ranks_have_left;
   vote.ran = budget_.may_restart() && !may_be_finished ? history.ballot : 0;
   vote.restarts = history.restarts;
+  vote.forgiven = self_.headway.forgiven;
+  vote.places = static_cast<int>(state_.last_members.size());
   vote.roll = self_.roll->version();
   const bool leaves_pair = self_.is_leaving && state_.last_members.size() == 2;
   vote.proxy = leaves_pair ? state_.last_members[1 - history.place].incarnation : 0;

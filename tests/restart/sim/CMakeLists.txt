@@ -55,6 +55,13 @@ foreach(variant IN ITEMS twins "twins;--shutdowns")
   set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
 endforeach()
 
+foreach(variant IN ITEMS general twins "general;--followers;--shutdowns;--disks")
+  string(REPLACE ";--" . name "restart.simulator.long_runs.${variant}")
+  add_test(NAME ${name}
+           COMMAND simulate-restarts --long-runs --theme ${variant} --count $<IF:$<CONFIG:Sanitize>,20,500>)
+  set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+endforeach()
+
 # In seed 73, all machines crash just after the run has succeeded.
 foreach(variant IN ITEMS general "general;--followers;--shutdowns")
   string(REPLACE ";--" . name "restart.simulator.dead_disks.${variant}")
@@ -166,7 +173,11 @@ plant_in_launcher(silence_restarts_a_finished_job "finished|runs" attempt_watch.
 plant_in_launcher(any_failure_is_obeyed runs run_ties.cpp
                   "if (!is_our_run)" "if (!is_our_run && !(knew_it && peer.phase == LauncherPhase::failed))")
 plant_in_launcher(one_restart_too_many limit restart_budget.cpp
-                  "restarts >= rules_.max_restarts" "restarts > rules_.max_restarts")
+                  "restarts >= last_restart()" "restarts > last_restart()")
+plant_in_launcher(a_restore_counts_as_headway limit restart_budget.cpp
+                  "self_.headway.is_passed_by(confirmed)" "true" --long-runs)
+plant_in_launcher(headway_is_ignored "limit: a job gave up" restart_budget.cpp
+                  "self_.headway.is_passed_by(confirmed)" "false" --long-runs)
 plant_in_launcher(reason_is_repeated message restart_budget.cpp
                   "self_.cause.substr(0, self_.cause.find(limit))" "self_.cause")
 plant_in_launcher(paused_spares_are_not_awaited "P8: began afresh" planning.cpp

@@ -8,7 +8,14 @@ namespace restart_sim {
 int Judge::on_join() {
   if (--attempts_left_ < 0) throw Violation("limit: more attempts ran than were allowed");
   if (have_left_) throw Violation("finished: a job that all ranks had left ran again");
+  earlier_step_ = confirmed_step_;
   return ++newest_attempt_;
+}
+
+void Judge::on_confirmed_step(std::uint64_t step) {
+  if (step <= confirmed_step_) return;
+  confirmed_step_ = step;
+  if (renews_) attempts_left_ = std::max(attempts_left_, max_restarts_);
 }
 
 void Judge::on_attempts_alive(int count) {

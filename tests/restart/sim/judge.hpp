@@ -22,7 +22,13 @@ inline constexpr State kGarbage = UINT64_MAX;
 
 class Judge {
  public:
-  Judge(int nodes, int max_restarts) : nodes_at_work_(nodes), attempts_left_(max_restarts + 1) {}
+  Judge(int nodes, int max_restarts)
+      : nodes_at_work_(nodes), max_restarts_(max_restarts), attempts_left_(max_restarts + 1) {}
+
+  /// From now on, a confirmed checkpoint of a new step gives all restarts back.
+  void renew_after_progress() { renews_ = true; }
+  void on_confirmed_step(std::uint64_t step);
+  bool has_passed_all_earlier_attempts(std::uint64_t step) const { return step > earlier_step_; }
 
   /// All ranks of an attempt have met. Returns its number.
   int on_join();
@@ -54,7 +60,11 @@ class Judge {
   void require_newest(int attempt) const;
 
   int nodes_at_work_;
+  int max_restarts_;
   int attempts_left_;
+  bool renews_ = false;
+  std::uint64_t confirmed_step_ = 0;  ///< The highest.
+  std::uint64_t earlier_step_ = 0;    ///< That, as the newest attempt began.
   int newest_attempt_ = 0;
   int attempt_after_move_ = 0;
   State last_state_ = kBeginning;

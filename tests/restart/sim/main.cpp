@@ -27,6 +27,8 @@ int main(int argc, char** argv) {
   app.add_flag("--disks", has_disks, "Give machines local disks, and some jobs a folder");
   bool disks_fail = false;
   app.add_flag("--dead-disks", disks_fail, "Let those disks fail")->needs("--disks");
+  bool is_long = false;
+  app.add_flag("--long-runs", is_long, "Allow few restarts, and count them anew after progress");
   app.add_option("--seed", first, "The first schedule");
   app.add_option("--count", count, "How many schedules");
   std::string sought;
@@ -43,15 +45,16 @@ int main(int argc, char** argv) {
       restart_sim::World world(themes.at(theme), has_followers, has_shutdowns, has_disks, seed,
                                traces);
       if (disks_fail) world.let_disks_fail();
+      if (is_long) world.let_run_long();
       const restart_sim::Result result = world.run();
       successes += result.succeeded ? 1 : 0;
       faults += result.faults;
       attempts += result.attempts;
     } catch (const restart_sim::Violation& violation) {
-      fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{}{}{} --trace)\n",
+      fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{}{}{}{} --trace)\n",
                  violation.what(), theme, seed, has_followers ? " --followers" : "",
                  has_shutdowns ? " --shutdowns" : "", has_disks ? " --disks" : "",
-                 disks_fail ? " --dead-disks" : "");
+                 disks_fail ? " --dead-disks" : "", is_long ? " --long-runs" : "");
       if (std::string_view(violation.what()).starts_with(sought)) return 1;
       has_failed = true;
     }

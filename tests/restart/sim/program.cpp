@@ -90,6 +90,7 @@ void Program::communicate(std::uint64_t last_step) {
     if (!all_have(&Rank::stored)) return;
     committed_ = sequence_;
     judge_.on_confirmed(attempt_, state_);
+    judge_.on_confirmed_step(step_);
     // The writer skips some.
     if (folder_.exists && state_ % 3 == 2) folder_.newest = state_;
   } else if (all_have(&Rank::confirmed) && std::ranges::any_of(nodes_, &Node::asked_to_move)) {

@@ -72,6 +72,14 @@ World::World(Theme theme, bool has_followers, bool has_shutdowns, bool has_disks
   next_fault_ = now_ + 500ms + dice_.up_to(3s);
 }
 
+void World::let_run_long() {
+  is_long_ = true;
+  must_succeed_ = false;
+  rules_.max_restarts = 1 + dice_.below(2);
+  judges_ = {Judge(rules_.places, rules_.max_restarts)};
+  judges_[0].renew_after_progress();
+}
+
 Result World::run() {
   trace("{}, {} spares", layout_.describe(), rules_.spares);
   while (!is_new_job_ && std::ranges::any_of(machines_, [](const Machine& machine) {
@@ -206,6 +214,15 @@ void World::boot(int index) {
                    {layout_, rules_.places}});
   machine.launcher->ledger.on_store(
       std::bind_front(&landfall::TraceKeeper::note_stored, &machine.launcher->agreement.traces()));
+  if (is_long_) {
+    landfall::AttemptAgreement& agreement = machine.launcher->agreement;
+    machine.launcher->ledger.on_store([&agreement](const landfall::Checkpoint& stored) {
+      agreement.budget().note_stored(stored);
+      agreement.traces().note_stored(stored);
+    });
+    machine.launcher->ledger.on_confirm(
+        std::bind_front(&landfall::RestartBudget::note_confirmed, &agreement.budget()));
+  }
   machine.launcher->busy_at = machine.launcher->booted_at = now_;
   for (int other = 0; other < count_; ++other)
     link(index, other).is_open = link(other, index).is_open = false;
@@ -319,6 +336,12 @@ void World::act_on_phase(int index, LauncherPhase before) {
   }
   if (status.cause.find("no restart is left") != status.cause.rfind("no restart is left"))
     throw Violation("message: a launcher gave its reason twice");
+  // A launcher that has stored a third checkpoint has seen the second confirmed.
+  if (is_long_ && before != LauncherPhase::failed &&
+      status.cause.find("no restart is left") != std::string::npos &&
+      status.history.stored.id.ballot == status.ballot && status.history.stored.id.sequence > 2 &&
+      judge.has_passed_all_earlier_attempts(status.history.stored.step - 1))
+    throw Violation("limit: a job gave up after progress");
   // No signal is sent that would end the job, so only its own ranks can make it fail.
   if (status.phase == LauncherPhase::failed && !started_runs_.contains(machine.run)) {
     throw Violation("runs: a launcher took another run's failure for its own");

@@ -107,6 +107,8 @@ class World {
         bool traces);
   /// With disks: now and then one takes no more writes until its launcher ends.
   void let_disks_fail() { disks_fail_ = true; }
+  /// Restarts are few, and the launchers hear of progress. The job may then fail for lack of one.
+  void let_run_long();
   Result run();
 
  private:
@@ -192,6 +194,7 @@ class World {
   bool has_shutdowns_;
   bool has_disks_;
   bool disks_fail_ = false;
+  bool is_long_ = false;
   JobFolderModel folder_;
   Dice dice_;
   Dice outage_dice_;  ///< Its own, so that other schedules stay as they are.
