@@ -100,6 +100,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [checkpoints-on-disk](checkpoints-on-disk.md) | A process for each node writes them, and numbered claims keep jobs apart. | |
 | [named-arrays](named-arrays.md) | A restore on other boxes makes new pieces, and long tables go through rank 0. | |
 | [long-runs](long-runs.md) | Progress gives all restarts back, and one call tells a model to stop. | |
+| [fewer-nodes](fewer-nodes.md) | A smaller plan needs the same votes, and a job grows by the stop of a move. | |
 | [handing-on](handing-on.md) | A launcher that is told to end gives its pieces to an heir, and a job leaves a slow machine within a checkpoint. | |
 | [parity](parity.md) | A plain second copy, since parity is slower and outlives less. | |
 | [job-names](job-names.md) | A checkpoint belongs to a named job. | |

@@ -57,14 +57,14 @@ inline constexpr const char* kOwnCommandRequest = "own command";
 /// It goes with each checkpoint, since the launchers' own news of it may be lost.
 using InputMark = std::array<std::uint64_t, 2>;
 
-/// Fields: kind, rank, job, its name, and hashes of its programs and command lines. Before a Job's
-/// first checkpoint. A socket is attached, for kHeldAnswer, or for kRefusalAnswer if another Job
-/// has the name.
+/// Fields: kind, rank, job, its name, hashes of its programs and command lines, and the same of
+/// rank 0 alone. Before a Job's first checkpoint. A socket is attached, for kHeldAnswer, or for
+/// kRefusalAnswer if another Job has the name.
 inline constexpr const char* kClaimRequest = "claim";
 /// Fields: kind, rank. A socket is attached, for the launchers' numbers for the run, the attempt
 /// and this launcher, the last hash that a kFolderRequest gave, and 1 if this launcher is a
-/// coordinator. Then the highest sequence that has been stored, an InputMark, and 1 if the job
-/// should leave this machine after its next checkpoint, or else 0.
+/// coordinator. Then the highest sequence that has been stored, an InputMark, whether the ranks
+/// should stop after their next checkpoint, and whether the job may shrink.
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
@@ -89,7 +89,8 @@ inline constexpr const char* kNothingAnswer = "nothing";
 inline constexpr const char* kLostAnswer = "lost";
 /// Fields: kind, reason.
 inline constexpr const char* kRefusalAnswer = "refusal";
-/// Fields: kind, step, how many Pieces follow. They come in packets, each with their file attached.
+/// Fields: kind, step, how many Pieces follow, and the ranks that made them. They come in packets,
+/// each with their file attached.
 inline constexpr const char* kCheckpointAnswer = "checkpoint";
 
 /// Packs the pieces of each file together, and calls `send` with them and the file's descriptor.

@@ -47,6 +47,24 @@ Site describe_site(const LauncherNumbers& numbers) {
           numbers.coordinates};
 }
 
+/// Throws Error(Code::mismatch) with what a job lacks for --min-nodes.
+void require_any_size(const GivenParts& given, const SavedOutput& output,
+                      detail::Language language) {
+  for (std::size_t index = 0; index < given.size(); ++index) {
+    if (given[index].part.has_name()) continue;
+    constexpr std::array kForms{"landfall::named(name, array [, decomposition])",
+                                "lf_checkpoint_named", "lf_named(name, array [, decomposition])"};
+    throw Error(Code::mismatch,
+                fmt::format("passes {} without a name, so fewer nodes could not restore it. Use "
+                            "`{}`, or leave out --min-nodes",
+                            label_of(given, index), kForms.at(static_cast<std::size_t>(language))));
+  }
+  if (output.is_portable) return;
+  throw Error(Code::mismatch,
+              "has output files of its own, which a job of fewer nodes could not go on with. Let "
+              "only rank 0 register files, or waive them, or leave out --min-nodes");
+}
+
 /// Throws Error(Code::mismatch) if a piece has anything that belongs to its rank alone.
 void require_portable(const Manifest& manifest, std::int64_t piece, int then, int now) {
   const bool has_names = std::ranges::all_of(manifest.parts, &Part::has_name);
@@ -91,6 +109,7 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
       holder_(job, registration),
       rooms_{Room(memory), Room(memory)} {
   const LauncherNumbers numbers = holder_.numbers();
+  may_shrink_ = numbers.may_shrink;
   std::vector<int> node_of(job.size());
   for (int rank = 0; rank < job.size(); ++rank) node_of[rank] = job.node_of(rank);
   // The sites follow in the same table, as each node's first rank has them.
@@ -150,6 +169,7 @@ void Checkpoints::save(std::uint64_t step, const GivenParts& given, detail::Lang
       output.fields = pack(outputs_.measure());
       output.is_portable = job_.rank() == 0 || !outputs_.has_files();
       outputs_.require_declared(language);
+      if (may_shrink_) require_any_size(given, output, language);
     } catch (const std::runtime_error& error) {
       const auto* const known = dynamic_cast<const Error*>(&error);
       if (known != nullptr && known->code() == Code::mismatch) {

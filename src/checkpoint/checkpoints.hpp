@@ -133,6 +133,7 @@ class Checkpoints {
   std::vector<std::uint64_t> launched_as_;  ///< As in CheckpointPiece, by rank.
   std::array<Room, 2> rooms_;
   int spare_ = 0;
+  bool may_shrink_ = false;
   std::optional<Offer> confirmed_;
   std::string loss_;          ///< Why the memory has no checkpoint, though one was confirmed.
   AttemptProgress progress_;  ///< As of the last commit, or of a later one by another Job.

@@ -143,8 +143,9 @@ LauncherNumbers Holder::numbers() const {
   if (socket_ < 0) return {};
   const Fields answer = ask(kNewestRequest);
   const auto number = [&](int field) { return number_at(answer, field); };
-  return {number(0), number(1), number(2),
-          number(3), number(4), {number(5), {number(6), number(7)}, number(8) != 0}};
+  return {number(0),     number(1), number(2),
+          number(3),     number(4), {number(5), {number(6), number(7)}, number(8) != 0},
+          number(9) != 0};
 }
 
 void Holder::note_folder(std::uint64_t view) const {
@@ -180,7 +181,7 @@ std::optional<Offer> Holder::fetch() {
   has_lost_checkpoint_ = answer.at(0) == kLostAnswer;
   if (answer.at(0) == kNothingAnswer || has_lost_checkpoint_) return std::nullopt;
   if (answer.at(0) == kRefusalAnswer) throw Error(Code::mismatch, answer.at(1));
-  Offer offer{number_at(answer, 1), {}, true, job_.size()};
+  Offer offer{number_at(answer, 1), {}, true, static_cast<int>(number_at(answer, 3))};
   while (offer.pieces.size() < number_at(answer, 2)) {
     Packet packet = receive(answers);
     unpack_pieces(packet.bytes, std::make_shared<const Fd>(std::move(packet.attached)),

@@ -24,7 +24,7 @@ struct Offer {
 struct AttemptProgress {
   std::uint64_t sequence = 0;  ///< The highest that the launcher has been given, by any Job.
   InputMark input{};
-  bool moves = false;  ///< The job is to leave a slow machine after this checkpoint.
+  bool moves = false;  ///< The job is to leave a slow machine or to grow, after this checkpoint.
 };
 
 /// All are 0 if the job cannot restart.
@@ -35,6 +35,7 @@ struct LauncherNumbers {
   std::uint64_t folder_view = 0;  ///< The last that note_folder() has given it.
   std::uint64_t coordinates = 0;  ///< As in Site.
   AttemptProgress progress{};
+  bool may_shrink = false;
 };
 
 /// A rank's line to the launcher that holds its checkpoints. If the job cannot restart there is

@@ -44,7 +44,8 @@ disk::Identity describe_self() {
 }  // namespace
 
 Registration::Registration(const Bootstrap& bootstrap)
-    : own_command(hash_of(bootstrap.rank(), hash_text(read_own_command()))) {
+    : own_command(hash_of(bootstrap.rank(), hash_text(read_own_command()))),
+      is_first(bootstrap.rank() == 0) {
   const auto link = environment_value(kLinkVariable);
   if (!link) return;
   can_restart = environment_value(kRestartsVariable).has_value();
@@ -63,6 +64,7 @@ Registration::Registration(const Bootstrap& bootstrap)
 Registration::Shares Registration::shares() const {
   Shares shares{own_command, 0, hash_text(name_own_program())};
   randombytes_buf(&shares[1], sizeof shares[1]);
+  if (is_first) std::tie(shares[3], shares[4]) = std::pair(shares[2], shares[0]);
   return shares;
 }
 
@@ -74,6 +76,8 @@ void Registration::joined(const Shares& sums) {
   if (!checkpoint_dir.empty()) identity = describe_self();
   identity.commands = sums[0];
   programs = sums[2];
+  first_program = sums[3];
+  first_command = sums[4];
   if (can_restart || !checkpoint_dir.empty()) prepare_output();
   tell(kJobJoinedRequest, {job()});
 }

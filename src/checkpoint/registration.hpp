@@ -14,8 +14,8 @@ namespace landfall {
 /// whose checkpoint it holds. That is apart from the Bootstrap, which may be the program's own.
 struct Registration {
   /// Summed over the ranks: a hash of their command lines, a number for this Job alone, and a hash
-  /// of their programs' names.
-  using Shares = std::array<std::uint64_t, 3>;
+  /// of their programs' names. Then the two hashes of rank 0 alone.
+  using Shares = std::array<std::uint64_t, 5>;
 
   /// Before the Job forms.
   explicit Registration(const Bootstrap& bootstrap);
@@ -32,7 +32,9 @@ struct Registration {
   /// How the launcher knows the Job. Empty if the two have other ranks.
   std::string job() const { return has_all_ranks ? std::to_string(id) : ""; }
   /// The fields of a kClaimRequest.
-  Fields introduction() const { return fields_of(job(), name, programs, identity.commands); }
+  Fields introduction() const {
+    return fields_of(job(), name, programs, identity.commands, first_program, first_command);
+  }
   void tell(const char* kind, Fields arguments = {}) const;
 
   int socket = -1;
@@ -43,7 +45,10 @@ struct Registration {
   int ranks = 0;
   bool has_all_ranks = false;
   std::uint64_t own_command = 0;  ///< This rank's share.
+  bool is_first = false;          ///< In the Job.
   std::uint64_t programs = 0;
+  std::uint64_t first_program = 0;
+  std::uint64_t first_command = 0;
   std::uint64_t id = 0;  ///< Drawn by all ranks together.
   /// What the Job's checkpoints belong to. Empty unless the user has given one.
   std::string name;

@@ -135,6 +135,13 @@ void add_restart_options(CLI::App& app, RestartPolicy& policy) {
   add("--spare-nodes", "K",
       "Further launchers, with the next node ranks, that wait to replace a lost one (default: 0)",
       policy.spare_nodes, kMaxNodes - 1);
+  add_checked(app, "--min-nodes",
+              "With no spare left, go on with fewer nodes, down to M, and grow again when machines "
+              "return. All arrays of a checkpoint need names (default: all of --nodes)",
+              [&](const std::string& text) { policy.min_nodes = parse_count(text, 1, kMaxNodes); })
+      ->type_name("M")
+      ->take_last()
+      ->group("Restarts");
   add_checked(
       app, "--step-timeout",
       "Restart a job in which no rank has finished a collective for so long (default: never)",

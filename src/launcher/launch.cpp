@@ -84,6 +84,7 @@ std::string Launch::describe() const {
     text += fmt::format(" --max-restarts {} --spare-nodes {}", restarts.max_restarts,
                         restarts.spare_nodes);
   }
+  if (restarts.min_nodes != 0) text += fmt::format(" --min-nodes {}", restarts.min_nodes);
   if (commands_may_differ) return text + " --different-commands";
   std::string line;
   for (const std::string& word : command) line += " " + quote_for_shell(word);
@@ -110,6 +111,16 @@ void check_nodes(const Launch& launch) {
         "--spare-nodes is {}, but must be less than the {} of --nodes, or both "
         "sides of a network cut could run the job",
         spares, nodes);
+  }
+  const int least = launch.restarts.min_nodes;
+  if (least != 0 && launch.restarts.max_restarts == 0)
+    reject("--min-nodes needs --max-restarts of 1 or more");
+  if (least > nodes) reject("--min-nodes is {}, but --nodes is only {}", least, nodes);
+  if (least != 0 && 2 * least <= nodes + spares) {
+    reject(
+        "--min-nodes is {}, but must be at least {}: over half of the {} nodes{}, or both sides of "
+        "a network cut would have enough",
+        least, (nodes + spares) / 2 + 1, nodes + spares, spares > 0 ? " and spares" : "");
   }
   if (launch.seat && launch.seat->node >= nodes + spares) {
     reject("--node-rank is {}, but the nodes are numbered from 0 to {}", launch.seat->node,

@@ -23,6 +23,7 @@ struct RestartPolicy {
   int spare_nodes = 0;
   bool predecessor_is_dead = false;
   Duration step_timeout{};  ///< 0 for none.
+  int min_nodes = 0;        ///< 0 if the job needs all.
 };
 
 struct Launch {

@@ -32,6 +32,13 @@ int JobLayout::node_of(int rank) const {
   return static_cast<int>(std::ranges::upper_bound(first_ranks_, rank) - first_ranks_.begin()) - 1;
 }
 
+JobLayout JobLayout::first_nodes(int count) const {
+  JobLayout smaller = *this;
+  smaller.node_sizes_.resize(count);
+  smaller.first_ranks_.resize(count + 1);
+  return smaller;
+}
+
 std::string JobLayout::ranks_per_node() const {
   const bool are_equal = std::ranges::count(node_sizes_, node_sizes_.front()) == nodes();
   return are_equal ? std::to_string(node_sizes_.front())

@@ -21,6 +21,9 @@ class JobLayout {
   int first_rank(int node) const { return first_ranks_.at(node); }
   int node_of(int rank) const;
 
+  /// Of a job that goes on with only so many nodes.
+  JobLayout first_nodes(int count) const;
+
   const std::vector<int>& node_sizes() const { return node_sizes_; }
   /// As the constructor takes it.
   std::string ranks_per_node() const;

@@ -181,6 +181,7 @@ void AttemptAgreement::step() {
   watch_.introduce_newcomers();
   pace_.list_spares();
   pace_.judge_moves();
+  pace_.judge_growth();
   const Trouble trouble = watch_.find_trouble();
   state_.has_news |= std::exchange(self_.outlook.trouble, trouble).cause != trouble.cause;
   if (self_.phase == LauncherPhase::done) return watch_.await_outcome();
@@ -230,10 +231,10 @@ void AttemptAgreement::catch_up() {
   // All ran it after this launcher started, so a former self was in no later attempt.
   if (introducer != nullptr) {
     member = introducer;
-  } else if (running < rules_.places) {
+  } else if (member == nullptr || running < rules_.places - member->history.shortfall) {
     return;
   }
-  if (member != nullptr) state_.join_run(member->run, member->roll);
+  state_.join_run(member->run, member->roll);
   self_.cause.clear();
   state_.has_news |= !std::exchange(self_.caught_up, true);
 }
@@ -290,6 +291,8 @@ void AttemptAgreement::record_start(AttemptPlan plan) {
                    plan.base,   plan.faults};
   self_.history.paces = plan.paces;
   self_.history.move = plan.move;
+  self_.history.shortfall = rules_.places - static_cast<int>(plan.members.size());
+  self_.history.barred = plan.barred;
   state_.join_run(plan.run, std::make_shared<Roll>(plan.roll));
   self_.newest_ballot = std::max(self_.newest_ballot, plan.ballot);
   state_.note_input(plan.input);

@@ -110,7 +110,7 @@ void AttemptWatch::await_outcome() {
     first = std::min(first, place);
     if (peer.fate == Fate::unknown && !peer.has_exited()) await(peer.is_present);
   }
-  const bool hears_too_few = listed < rules_.places;
+  const bool hears_too_few = listed < state_.plan_size();
   const Status* baffled = hears_too_few ? find_baffled_guide() : nullptr;
   if (hears_too_few) {
     first_places.emplace(Fate::unknown, 0);

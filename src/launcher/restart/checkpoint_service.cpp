@@ -66,14 +66,15 @@ InputMark mark_of(const InputDigest& input) {
 InputDigest digest_in(const InputMark& mark) { return {mark[0] / 2, mark[0] % 2 == 1, mark[1]}; }
 
 Owner owner_in(const Fields& request) {
-  return {request[3], number_at(request, 4), number_at(request, 5)};
+  return {request[3], number_at(request, 4), number_at(request, 5), number_at(request, 6),
+          number_at(request, 7)};
 }
 
 }  // namespace
 
 void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& launch,
                                       bool coordinates) {
-  attempt_ = {plan, &launch, coordinates};
+  attempt_ = {plan, &launch, coordinates, whole_.layout.nodes() - launch.layout.nodes()};
   for (const auto& [rank, deposit] : ledger_.deposits_of(attempt_.plan.base.origin())) {
     for (const HeldPiece& held : deposit) attempt_.files_of_base.insert(held.file);
   }
@@ -188,7 +189,7 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
   } else if (is_message(request, kOwnCommandRequest, 1)) {
     require_attached();
     answer(rank, fields_of(sender == started_[rank]), attached);
-  } else if (is_message(request, kClaimRequest, 5)) {
+  } else if (is_message(request, kClaimRequest, 7)) {
     require_attached();
     answer(rank, attempt_.ownership.claim(number_at(request, 2), owner_in(request), last),
            attached);
@@ -228,7 +229,7 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     }
     attempt_.ownership.note_confirmation();
     attempt_.refusal.clear();
-  } else if (is_message(request, kFetchRequest, 5)) {
+  } else if (is_message(request, kFetchRequest, 7)) {
     require_attached();
     attempt_.has_been_asked_for_base = true;
     attempt_.jobs_with_checkpoints.insert(request[2]);
@@ -243,11 +244,13 @@ void CheckpointService::answer_newest(int rank, const Fd& socket) {
   const InputMark input = rank == 0 ? mark_of(input_.state().digest) : mark_of({});
   const AttemptPlan& plan = attempt_.plan;
   const auto& seat = attempt_.launch->seat;
-  answer(
-      rank,
-      fields_of(plan.run, plan.ballot, seat ? plan.members[seat->node].launcher : 0, folder_view_,
-                attempt_.coordinates, attempt_.newest, input[0], input[1], attempt_.wants_to_move),
-      socket);
+  const int least = whole_.restarts.min_nodes;
+  const bool may_shrink = least != 0 && least < whole_.layout.nodes();
+  answer(rank,
+         fields_of(plan.run, plan.ballot, seat ? plan.members[seat->node].launcher : 0,
+                   folder_view_, attempt_.coordinates, attempt_.newest, input[0], input[1],
+                   attempt_.wants_to_move, may_shrink),
+         socket);
   attempt_.asked_to_move |= attempt_.wants_to_move;
 }
 
@@ -295,7 +298,9 @@ void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& 
   for (const auto& [maker, deposit] : ledger_.deposits_of(attempt_.plan.base.origin())) {
     if ((maker - rank) % count == 0) mine.insert(mine.end(), deposit.begin(), deposit.end());
   }
-  answer(rank, fields_of(kCheckpointAnswer, attempt_.plan.base.step, mine.size()), socket);
+  const Checkpoint& base = attempt_.plan.base;
+  const int ranks = whole_.layout.first_rank(whole_.layout.nodes() - base.shortfall);
+  answer(rank, fields_of(kCheckpointAnswer, base.step, mine.size(), ranks), socket);
   pack_by_file(
       mine, [&](const std::string& packed, int file) { send_packet(socket.get(), packed, file); });
 }

@@ -26,8 +26,8 @@ class CheckpointService {
     using std::runtime_error::runtime_error;
   };
 
-  CheckpointService(const JobLayout& layout, int places, StandardInput& input)
-      : ledger_(layout, places), input_(input) {}
+  CheckpointService(const Launch& whole, int places, StandardInput& input)
+      : whole_(whole), ledger_(whole.layout, places), input_(input) {}
 
   /// `launch` has this launcher's place in the plan, and lasts as long as the attempt.
   void begin_attempt(const AttemptPlan& plan, const Launch& launch, bool coordinates);
@@ -90,7 +90,8 @@ class CheckpointService {
     AttemptPlan plan{};
     const Launch* launch = nullptr;
     bool coordinates = false;
-    Ownership ownership{plan.base};
+    int shortfall = 0;  ///< As in Checkpoint.
+    Ownership ownership{plan.base, shortfall};
     std::string refusal{};
     std::uint64_t newest = 0;  ///< The highest sequence that a rank has stored.
     std::set<std::string> jobs_with_checkpoints{};  ///< They have asked for one, or made one.
@@ -101,6 +102,7 @@ class CheckpointService {
     Files files_of_base{};
   };
 
+  const Launch& whole_;  ///< With all nodes.
   Ledger ledger_;
   StandardInput& input_;
   InputDigest stored_input_;

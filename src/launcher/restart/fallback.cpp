@@ -6,7 +6,7 @@
 
 namespace landfall {
 
-std::vector<const Status*> list_successors(const std::vector<const Status*>& idle, int places) {
+std::vector<const Status*> list_successors(const std::vector<const Status*>& idle) {
   const Status* veteran = std::ranges::max(
       idle, {}, [](const Status* each) { return std::pair(each->run, each->roll->version()); });
   std::uint32_t last = 0;
@@ -25,19 +25,20 @@ std::vector<const Status*> list_successors(const std::vector<const Status*>& idl
     needs_all |=
         vote.run == veteran->run && vote.started == last && (vote.ran != last || vote.proxy != 0);
   }
-  if (needs_all && std::ssize(successors) < places) successors.clear();
+  if (needs_all && !successors.empty() && std::ssize(successors) < successors.front()->vote.places)
+    successors.clear();
   return successors;
 }
 
 Prospect plan_without_memory(const Prospect& loss, const std::vector<const Status*>& idle,
-                             int places, int spares, const std::vector<Member>& previous) {
+                             JobSize size, const std::vector<Member>& previous) {
   std::deque<Status> copies;
   std::vector<const Status*> without_memory;
   // The names stay, so that those jobs do not begin afresh if the disk has nothing.
   const auto forget = [](History& history) {
     history.stored = {.id = {}, .names = history.stored.names};
   };
-  const std::vector<const Status*> successors = list_successors(idle, places);
+  const std::vector<const Status*> successors = list_successors(idle);
   History theirs;
   for (const Status* each : successors) {
     theirs.ballot = each->vote.ran;
@@ -57,7 +58,7 @@ Prospect plan_without_memory(const Prospect& loss, const std::vector<const Statu
     std::ranges::for_each(copies.back().inherited_histories, forget);
     without_memory.push_back(&copies.back());
   }
-  Prospect prospect = plan_attempt(without_memory, places, spares, previous);
+  Prospect prospect = plan_attempt(without_memory, size, previous);
   if (prospect.plan) prospect.plan->news += "; " + loss.obstacle;
   return prospect;
 }

@@ -92,6 +92,8 @@ void Handover::follow_attempt(Time now) {
     for (const auto& [place, bequests] :
          checkpoints_.ledger().list_surplus(agreement_.plan().base, status.history.place))
       owed_places_.push_back(place);
+    // In a job of another size, pieces have no homes. The heir's ranks read them where they are.
+    if (agreement_.plan().base.shortfall != status.history.shortfall) owed_places_.clear();
     answered_at_ = now;
   } else if (!owed_places_.empty() && now - answered_at_ >= patience_) {
     note_answer(HeirAnswer::refuses);

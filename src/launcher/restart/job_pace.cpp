@@ -15,12 +15,18 @@ constexpr double kLeastGain = 1.25;
 /// The pace is an average over some seconds, so at first it counts the quick steps of the restore.
 constexpr Duration kWarmUp = std::chrono::seconds(12);
 
+/// Machines that return together should cost one stop.
+constexpr Duration kGathering = std::chrono::seconds(1);
+/// A barred machine may have been mended, and to try it costs two stops.
+constexpr Duration kSecondChance = std::chrono::minutes(10);
+
 }  // namespace
 
 void JobPace::begin_pace(bool is_new_member) {
   if (is_new_member) best_pace_ = 0;
   paced_since_.reset();
-  self_.is_stalled = has_stopped_to_move_ = false;
+  self_.is_stalled = has_stopped_to_move_ = wants_to_grow_ = false;
+  invited_.clear();
 }
 
 void JobPace::note_pace(std::uint64_t steps, double steps_per_second) {
@@ -35,12 +41,13 @@ void JobPace::note_pace(std::uint64_t steps, double steps_per_second) {
 void JobPace::note_end(const Reaping& reaping) {
   has_stopped_to_move_ = reaping.have_stopped_to_move;
   if (!has_stopped_to_move_) return;
-  self_.history.was_slow = reaping.asked_to_move;
+  self_.history.was_slow = reaping.asked_to_move && !is_shrunk();
+  self_.history.invited = invited_;
   self_.history.pace = pace_;
 }
 
 void JobPace::list_spares() {
-  self_.outlook.spares.clear();
+  const std::vector<int> before = std::exchange(self_.outlook.spares, {});
   for (const Peer* each : roster_.present()) {
     const Status& status = each->status;
     if (status.phase == LauncherPhase::idle && status.caught_up && !status.is_leaving &&
@@ -49,6 +56,7 @@ void JobPace::list_spares() {
       self_.outlook.spares.push_back(status.launcher);
     }
   }
+  if (self_.outlook.spares != before) spares_changed_at_ = state_.awake;
 }
 
 const std::vector<int>& JobPace::spares() const {
@@ -69,9 +77,23 @@ void JobPace::judge_moves() {
                               std::ranges::all_of(plan_.members, is_in_touch);
 }
 
+void JobPace::judge_growth() {
+  wants_to_grow_ = false;
+  if (!is_shrunk() || !self_.outlook.allows_move || !budget_.may_restart() ||
+      state_.awake < spares_changed_at_ + kGathering)
+    return;
+  std::set<int> welcome;
+  for (const int spare : self_.outlook.spares) {
+    if (!plan_.barred.contains(spare) || state_.awake >= state_.phase_since + kSecondChance)
+      welcome.insert(spare);
+  }
+  wants_to_grow_ = !welcome.empty();
+  if (wants_to_grow_) invited_ = std::move(welcome);
+}
+
 /// A move uses no restart. It needs one left all the same, since a fault may come in between.
 bool JobPace::may_move() const {
-  if (self_.phase != LauncherPhase::running || !budget_.may_restart()) return false;
+  if (self_.phase != LauncherPhase::running || !budget_.may_restart() || is_shrunk()) return false;
   const Peer& node_0 = roster_[plan_.members.front().id()];
   if (!node_0.is_present || !node_0.status.outlook.allows_move) return false;
   // A spare may have been given another input.

@@ -4,7 +4,7 @@
 
 namespace landfall {
 
-/// A running attempt that is slow: whether to leave a machine, and when to give up on a stall.
+/// Whether a running attempt should leave a slow machine or grow, and when it has stalled.
 class JobPace : AgreementPart {
  public:
   JobPace(LauncherState& state, const RestartBudget& budget)
@@ -21,10 +21,14 @@ class JobPace : AgreementPart {
 
   void list_spares();
   void judge_moves();
+  void judge_growth();
   void watch_steps();
 
   /// Whether the job should leave this machine at its next checkpoint, if the machine is slow.
   bool may_move() const;
+  /// On node 0: whether the job should take more nodes at its next checkpoint.
+  bool wants_to_grow() const { return self_.phase == LauncherPhase::running && wants_to_grow_; }
+  bool is_shrunk() const { return self_.history.shortfall > 0; }
   /// As in Outlook.
   const std::vector<int>& spares() const;
   bool is_moving() const;
@@ -38,6 +42,9 @@ class JobPace : AgreementPart {
   double best_pace_ = 0;              ///< Since its node last moved.
   bool has_stopped_to_move_ = false;  ///< In the attempt of the history.
   bool is_input_repeatable_ = true;
+  bool wants_to_grow_ = false;
+  std::set<int> invited_;  ///< The last launchers for which it did.
+  Duration spares_changed_at_{};
   Duration stepped_at_{};
   std::optional<Duration> paced_since_;  ///< When this attempt first had a pace.
 };

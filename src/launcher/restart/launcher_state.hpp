@@ -1,6 +1,7 @@
 #pragma once
 
 #include "launcher/restart/dead_links.hpp"
+#include "launcher/restart/planner.hpp"
 #include "launcher/restart/roster.hpp"
 
 namespace landfall {
@@ -28,6 +29,10 @@ struct AttemptRules {
   /// The standing ones. One is enough to restart, and the loss of a quarter of the ranks in a row
   /// leaves two. In a small job followers would save too little.
   int coordinators = places + spares <= 6 ? places + spares : 3;
+  int slack = 0;  ///< How many of the places a later attempt may do without.
+
+  int least_places() const { return places - slack; }
+  JobSize size() const { return {places, spares, slack}; }
 
   Succession succession() const { return {places + spares, coordinators, places}; }
 };
@@ -52,6 +57,7 @@ struct Reaping {
 struct LauncherState {
   void pass_time(Time now);
   int launchers() const { return rules.places + rules.spares; }
+  int plan_size() const { return static_cast<int>(plan.members.size()); }
   /// In the plan, or -1.
   int place_of(const LauncherId& id) const;
 

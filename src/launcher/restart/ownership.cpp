@@ -18,7 +18,8 @@ constexpr const char* kAdvice =
 
 using disk::name_job;
 
-Ownership::Ownership(Checkpoint base) : base_(std::move(base)), names_(base_.names) {}
+Ownership::Ownership(Checkpoint base, int shortfall)
+    : base_(std::move(base)), shortfall_(shortfall), names_(base_.names) {}
 
 void Ownership::note_join(std::uint64_t job, Checkpoint& last) {
   if (!jobs_.insert(job).second || !last.sequel.has_left) return;
@@ -72,9 +73,13 @@ const char* Ownership::find_doubt(const Owner& asker) const {
     return is_named ? "two jobs have checkpointed under one name"
                     : "its job had no name, and this may be another one of that program";
   }
-  if (asker.programs != base_.owner.programs) return "another program made it";
+  const auto differ = [&](std::uint64_t Owner::*of_all, std::uint64_t Owner::*of_first) {
+    const auto hash = base_.shortfall == shortfall_ ? of_all : of_first;
+    return asker.*hash != base_.owner.*hash;
+  };
+  if (differ(&Owner::programs, &Owner::first_program)) return "another program made it";
   // A script skips finished Jobs, so one that shares a name by mistake would be the first to ask.
-  if (asker.commands != base_.owner.commands && (!is_named || base_.sequel.has_left))
+  if (differ(&Owner::commands, &Owner::first_command) && (!is_named || base_.sequel.has_left))
     return "a job with another command line made it";
   return nullptr;
 }
@@ -83,7 +88,7 @@ Checkpoint Ownership::describe(const CheckpointId& id, std::uint64_t step) {
   const auto owner = owners_.find(id.job);
   if (owner == owners_.end()) throw Error(Code::startup, "its Job has claimed no name");
   names_.insert(hash_text(owner->second.name));
-  return {.id = id, .step = step, .owner = owner->second, .names = names_};
+  return {.id = id, .step = step, .owner = owner->second, .names = names_, .shortfall = shortfall_};
 }
 
 }  // namespace landfall

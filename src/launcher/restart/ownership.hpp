@@ -17,7 +17,8 @@ namespace landfall {
 /// `last` is the newest checkpoint, whose `sequel` these calls keep up to date.
 class Ownership {
  public:
-  explicit Ownership(Checkpoint base = {});
+  /// `shortfall` is this attempt's, as in Checkpoint.
+  explicit Ownership(Checkpoint base = {}, int shortfall = 0);
 
   void note_join(std::uint64_t job, Checkpoint& last);
   /// This attempt has confirmed a checkpoint, so the earlier attempt's is gone.
@@ -37,6 +38,7 @@ class Ownership {
   const char* find_doubt(const Owner& asker) const;
 
   Checkpoint base_;
+  int shortfall_;
   bool base_is_replaced_ = false;
   /// Those that have left stay, since one rank's leaving may be read before another's joining.
   std::set<std::uint64_t> jobs_;

@@ -43,11 +43,11 @@ std::vector<int> unmarked(const std::vector<bool>& marks) {
 
 std::vector<int> lost_places(const Launchers& holders, const Checkpoint& base, int places) {
   if (!base.exists()) return {};
-  std::vector<bool> held(places);
+  std::vector<bool> held(places - base.shortfall);
   for (const Status* each : holders) {
     const Holding* holding = holding_of(*each, base);
     if (holding == nullptr) continue;
-    for (const int place : holding->places) held[place] = true;
+    for (const int place : holding->places) held.at(place) = true;
   }
   return unmarked(held);
 }
@@ -104,8 +104,19 @@ Launchers assign_places(Launchers chosen, const Checkpoint& base) {
 }
 
 std::string describe_changes(const std::vector<Member>& members,
-                             const std::vector<Member>& previous) {
-  std::string text;
+                             const std::vector<Member>& previous, int places) {
+  const auto list_new = [](const std::vector<Member>& all, const std::vector<Member>& known) {
+    std::set<int> launchers;
+    for (const Member& each : all) launchers.insert(each.launcher);
+    for (const Member& each : known) launchers.erase(each.launcher);
+    return name_all("launcher", {launchers.begin(), launchers.end()});
+  };
+  const std::string size = fmt::format("{} of {} nodes", members.size(), places);
+  if (members.size() < previous.size())
+    return fmt::format("; the job goes on with {}, without {}", size, list_new(previous, members));
+  if (members.size() > previous.size() && !previous.empty())
+    return fmt::format("; the job grows to {}, with {}", size, list_new(members, previous));
+  std::string text = std::ssize(members) < places ? "; the job goes on with " + size : "";
   for (std::size_t place = 0; place < previous.size(); ++place) {
     const Member& now = members[place];
     if (now.launcher != previous[place].launcher) {
@@ -131,8 +142,9 @@ bool is_in_touch(const Status& other, const Launchers& members) {
 /// What the idle launchers know together of the votes.
 class Poll {
  public:
-  explicit Poll(const Launchers& idle)
-      : run_(std::ranges::max(idle, {}, &Status::run)->run),
+  Poll(const Launchers& idle, JobSize size)
+      : may_have_pairs_(size.places - size.slack == 2),
+        run_(std::ranges::max(idle, {}, &Status::run)->run),
         roll_(*std::ranges::max(idle, {},
                                 [&](const Status* each) {
                                   return std::pair(each->run == run_, each->roll->version());
@@ -179,7 +191,7 @@ class Poll {
       return obstacle("no launcher of the last attempt reached those that could run the next");
     }
     // Without votes only a count can show that one was in the last attempt, which left out
-    // `spares` launchers.
+    // at most `spares` launchers.
     if (run_ == 0 || std::ranges::count_if(members, &Status::caught_up) <= spares) {
       return obstacle(
           "too few launchers remember the job to tell its last checkpoint, and no other came back");
@@ -219,7 +231,7 @@ class Poll {
   /// Of two members, one may cast the vote of the other, as in Status::proxies. So whoever has
   /// inherited that vote needs its consent, and not only its news.
   bool lacks_witness(const Launchers& members, const Launchers& lenders) const {
-    if (members.size() != 2) return false;
+    if (!may_have_pairs_) return false;
     std::uint32_t started = 0;
     std::uint32_t known = 0;
     for (const Launchers* group : {&members, &lenders}) {
@@ -249,6 +261,7 @@ class Poll {
     return votes;
   }
 
+  bool may_have_pairs_;  ///< The last attempt may have had just two members.
   std::uint64_t run_;
   const Roll& roll_;
   std::uint32_t known_ballot_;
@@ -281,16 +294,31 @@ bool has_move_failed(const Launchers& idle) {
          (!was_excused(idle) || std::ranges::any_of(idle, suspects_a_machine));
 }
 
-void record_move(AttemptPlan& plan, const Status& slow, const Launchers& chosen) {
-  plan.paces[slow.history.place] = slow.history.pace;
-  plan.move = {slow.launcher, {}};
-  for (const Status* each : chosen) {
-    if (each->history.tag != slow.history.tag) plan.move.to.push_back(each->launcher);
+std::set<int> list_invited(const Launchers& idle) {
+  const std::uint64_t tag = latest_history(idle).tag;
+  for (const History* each : list_histories(idle)) {
+    if (each->tag == tag && !each->invited.empty()) return each->invited;
   }
+  return {};
+}
+
+void record_move(AttemptPlan& plan, const Launchers& idle, const Launchers& chosen) {
+  const Status* slow = find_slow(idle);
+  const std::set<int> invited = list_invited(idle);
+  if (slow == nullptr && invited.empty()) return;
+  if (slow != nullptr) plan.paces[slow->history.place] = slow->history.pace;
+  plan.move = {slow != nullptr ? slow->launcher : -1, {}};
+  for (const Status* each : chosen) {
+    if (each->history.tag != latest_history(idle).tag) plan.move.to.push_back(each->launcher);
+  }
+  // The job would otherwise stop for them at every checkpoint.
+  plan.barred.insert(invited.begin(), invited.end());
+  for (const Status* each : chosen) plan.barred.erase(each->launcher);
 }
 
 /// The slow machine is known to work, so it becomes a better choice than those that replaced it.
 Faults undo(const Move& move, Faults faults) {
+  if (move.from < 0) return faults;
   if (!move.to.empty()) faults[move.from] -= kFaultsOfABadMachine;
   for (const int launcher : move.to) faults[launcher] += faults[move.from] + kFaultsOfABadMachine;
   return faults;
@@ -321,9 +349,29 @@ Faults count_faults(const Launchers& idle) {
   return faults;
 }
 
-/// Leaves out the launchers with `too_many` faults or more.
-Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle, int places,
-                      int spares, const std::vector<Member>& previous) {
+/// Those that a growth has failed with, or on which attempts keep failing before any new
+/// checkpoint. One that was away meanwhile may have been mended.
+std::set<int> list_barred(const Launchers& idle, const Faults& faults) {
+  const History& latest = latest_history(idle);
+  std::set<int> barred = latest.barred;
+  if (has_move_failed(idle)) barred.insert(latest.move.to.begin(), latest.move.to.end());
+  const bool is_stuck = choose_base(idle).origin().ballot < latest.ballot;
+  for (const auto& [launcher, count] : faults) {
+    const int before = latest.faults.contains(launcher) ? latest.faults.at(launcher) : 0;
+    if (is_stuck && count > before && is_bad(faults, launcher)) barred.insert(launcher);
+  }
+  const std::set<int> invited = list_invited(idle);
+  std::erase_if(barred, [&](int launcher) {
+    return invited.contains(launcher) || std::ranges::count(idle, launcher, &Status::launcher) == 0;
+  });
+  return barred;
+}
+
+/// Leaves out the launchers that are barred, or have `too_many` faults or more.
+Prospect plan_without(int too_many, const Faults& faults, const std::set<int>& barred,
+                      const Launchers& idle, JobSize size, const std::vector<Member>& previous) {
+  const int places = size.places;
+  const int spares = size.spares;
   const History& latest = latest_history(idle);
   const Checkpoint base = choose_base(idle);
   if (const auto lost = lost_places(idle, base, places); !lost.empty()) {
@@ -334,12 +382,14 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   }
 
   // Only the job's own nodes may begin it, or a spare and a rebooted node could begin it again.
-  const Poll poll(idle);
+  const Poll poll(idle, size);
   const bool is_first = poll.run() == 0 && std::ranges::none_of(idle, &Status::heard_of_run);
+  const int least = is_first ? places : places - size.slack;
   Launchers chosen = idle;
   if (is_first) std::erase_if(chosen, [&](const Status* each) { return each->launcher >= places; });
   std::erase_if(chosen, [&](const Status* each) {
-    return faults.contains(each->launcher) && faults.at(each->launcher) >= too_many;
+    return barred.contains(each->launcher) ||
+           (faults.contains(each->launcher) && faults.at(each->launcher) >= too_many);
   });
   std::ranges::stable_sort(chosen, std::greater(), [&](const Status* each) {
     return std::tuple(holding_of(*each, base) != nullptr, poll.counts(*each), each->history.ballot,
@@ -348,7 +398,7 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   drop_the_unconnected(chosen, [&](const Launchers& rest) {
     Launchers distinct = rest;
     drop_later_twins(distinct);
-    return std::ssize(distinct) >= places && lost_places(rest, base, places).empty();
+    return std::ssize(distinct) >= least && lost_places(rest, base, places).empty();
   });
   put_holders_first(chosen, base);
   drop_later_twins(chosen);
@@ -357,22 +407,25 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
     for (const Status* each : chosen) present[each->launcher] = true;
     return unmarked(present);
   };
-  const bool has_enough = std::ssize(chosen) >= places;
-  if (has_enough) chosen.resize(places);
+  const bool has_enough = std::ssize(chosen) >= least;
+  if (std::ssize(chosen) > places) chosen.resize(places);
   const bool has_checkpoint = lost_places(chosen, base, places).empty();
   const std::string trouble = has_enough && has_checkpoint ? "" : describe_data_network(idle);
   if (!trouble.empty()) {
     return {std::nullopt, trouble, {}, trouble + ". Check the cables, switches and firewalls"};
   }
   if (!has_enough) {
-    return obstacle(is_first
-                        ? name_all("node", missing()) + " did not join"
-                        : "no spare is left, and " + describe_absence(missing(), idle, previous));
+    if (is_first) return obstacle(name_all("node", missing()) + " did not join");
+    const std::string lack = size.slack == 0
+                                 ? "no spare is left"
+                                 : fmt::format("fewer than {} nodes are left (--min-nodes)", least);
+    return obstacle(lack + ", and " + describe_absence(missing(), idle, previous));
   }
   if (!has_checkpoint)
     return obstacle("the launchers that hold the checkpoint did not reach each other");
   const Launchers lenders = poll.find_lenders(chosen, idle);
-  if (auto objection = is_first ? std::nullopt : poll.objection(chosen, lenders, spares))
+  if (auto objection =
+          is_first ? std::nullopt : poll.objection(chosen, lenders, spares + size.slack))
     return *objection;
 
   AttemptPlan plan;
@@ -394,30 +447,41 @@ Prospect plan_without(int too_many, const Faults& faults, const Launchers& idle,
   plan.faults = faults;
   plan.paces = latest.paces;
   if (latest.would_undo_move(base) && !has_move_failed(idle)) plan.move = latest.move;
-  if (const Status* slow = find_slow(idle)) record_move(plan, *slow, chosen);
+  plan.barred = barred;
+  record_move(plan, idle, chosen);
   plan.input = std::ranges::max(idle, {}, &Status::input)->input;
   for (const Status* each : assign_places(chosen, base)) {
     plan.members.push_back({each->launcher, each->incarnation, each->ballot});
   }
   for (const Status* each : lenders)
     plan.lenders.push_back({each->launcher, each->incarnation, each->ballot});
-  plan.news = describe_changes(plan.members, previous);
+  plan.news = describe_changes(plan.members, previous, places);
   return {std::move(plan), {}};
 }
 
-Prospect plan_around_faults(const Launchers& idle, int places, int spares,
+Prospect plan_around_faults(const Launchers& idle, JobSize size,
                             const std::vector<Member>& previous) {
   const Faults faults = count_faults(idle);
   std::set<int> limits;
   for (const auto& [launcher, count] : faults) {
     if (count >= kFaultsOfABadMachine) limits.insert(count);
   }
-  // A bad machine is still better than no attempt, so the least bad are let in again in turn.
-  for (const int too_many : limits) {
-    Prospect prospect = plan_without(too_many, faults, idle, places, spares, previous);
-    if (prospect.plan) return prospect;
+  // A bad machine is still better than no attempt or a smaller one, so the least bad are let in
+  // again in turn.
+  const auto plan_barring = [&](const std::set<int>& barred) {
+    Prospect largest = plan_without(INT_MAX, faults, barred, idle, size, previous);
+    const std::size_t most = largest.plan ? largest.plan->members.size() : 0;
+    for (const int too_many : limits) {
+      Prospect prospect = plan_without(too_many, faults, barred, idle, size, previous);
+      if (prospect.plan && prospect.plan->members.size() >= most) return prospect;
+    }
+    return largest;
+  };
+  if (const std::set<int> barred = size.slack > 0 ? list_barred(idle, faults) : std::set<int>();
+      !barred.empty()) {
+    if (Prospect prospect = plan_barring(barred); prospect.plan) return prospect;
   }
-  return plan_without(INT_MAX, faults, idle, places, spares, previous);
+  return plan_barring({});
 }
 
 /// Whether the last attempt ended in silence, and had a link that the probe doubts.
@@ -455,8 +519,7 @@ Checkpoint choose_base(const Launchers& idle) {
   return base;
 }
 
-Prospect plan_attempt(const Launchers& idle, int places, int spares,
-                      const std::vector<Member>& previous) {
+Prospect plan_attempt(const Launchers& idle, JobSize size, const std::vector<Member>& previous) {
   const auto plan_if = [&](const std::function<void(Status&)>& suppose) {
     std::deque<Status> copies;
     Launchers supposed;
@@ -464,7 +527,7 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
       suppose(copies.emplace_back(*each));
       supposed.push_back(&copies.back());
     }
-    return plan_around_faults(supposed, places, spares, previous);
+    return plan_around_faults(supposed, size, previous);
   };
   const auto any_has = [&](Incarnations Status::*links) {
     return std::ranges::any_of(idle, [&](const Status* each) { return !(each->*links).empty(); });
@@ -479,7 +542,7 @@ Prospect plan_attempt(const Launchers& idle, int places, int spares,
     });
     if (wary.plan) return wary;
   }
-  Prospect prospect = plan_around_faults(idle, places, spares, previous);
+  Prospect prospect = plan_around_faults(idle, size, previous);
   if (!prospect.plan && any_has(&Status::unreachable)) {
     const Prospect mended = plan_if([](Status& each) { each.unreachable.clear(); });
     prospect.is_outage = mended.plan && mended.plan->base.exists();

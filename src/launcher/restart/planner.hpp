@@ -7,6 +7,12 @@
 
 namespace landfall {
 
+struct JobSize {
+  int places = 1;
+  int spares = 0;
+  int slack = 0;  ///< How many of the places any plan but the first may do without.
+};
+
 /// What a set of idle launchers can do.
 struct Prospect {
   /// Without its tag or cause, and a first plan without its run. Its news say only who replaces
@@ -27,19 +33,19 @@ struct Prospect {
 /// The checkpoint that these launchers would restore. They must have reaped their ranks.
 Checkpoint choose_base(const std::vector<const Status*>& idle);
 
-/// Chooses the checkpoint to restore, and a launcher for each place. `idle` is sorted by launcher,
-/// and may have twins, of which a plan takes one. `previous` is the members of the last attempt, if
-/// the caller knows them.
-Prospect plan_attempt(const std::vector<const Status*>& idle, int places, int spares,
+/// Chooses the checkpoint to restore, and a launcher for as many places as it can. `idle` is sorted
+/// by launcher, and may have twins, of which a plan takes one. `previous` is the members of the
+/// last attempt, if the caller knows them.
+Prospect plan_attempt(const std::vector<const Status*>& idle, JobSize size,
                       const std::vector<Member>& previous);
 
 /// Those with the votes of the last attempt's members, if no member or heir is
 /// here, and their roll is known. Otherwise none.
-std::vector<const Status*> list_successors(const std::vector<const Status*>& idle, int places);
+std::vector<const Status*> list_successors(const std::vector<const Status*>& idle);
 
 /// Once `loss` has stood for long enough. The plan has no base, so a Job that has had a checkpoint
 /// gets what is on disk, or an error.
 Prospect plan_without_memory(const Prospect& loss, const std::vector<const Status*>& idle,
-                             int places, int spares, const std::vector<Member>& previous);
+                             JobSize size, const std::vector<Member>& previous);
 
 }  // namespace landfall

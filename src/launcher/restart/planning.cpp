@@ -135,7 +135,7 @@ void Planning::accept(const AttemptPlan& plan) {
   votes_.note_plan(plan);
   plan_ = plan;
   state_.places.assign(state_.launchers(), -1);
-  for (int place = 0; place < rules_.places; ++place)
+  for (int place = 0; place < state_.plan_size(); ++place)
     state_.places[plan.members[place].launcher] = place;
   self_.ballot = plan.ballot;
   self_.tag = plan.tag;
@@ -145,14 +145,14 @@ void Planning::accept(const AttemptPlan& plan) {
 }
 
 void Planning::try_to_plan(const Launchers& idle, bool others_are_busy) {
-  Prospect prospect = plan_attempt(idle, rules_.places, rules_.spares, state_.last_members);
+  Prospect prospect = plan_attempt(idle, rules_.size(), state_.last_members);
   const bool is_first = prospect.plan && prospect.plan->is_first;
   if (is_first && !unmet_spares().empty()) {
     prospect = {std::nullopt, name_all("spare launcher", unmet_spares()) + " did not join"};
   } else if (is_first) {
     traces_.heed_traces(prospect);
   }
-  if (traces_.has_disk(idle) && !prospect.plan && !list_successors(idle, rules_.places).empty())
+  if (traces_.has_disk(idle) && !prospect.plan && !list_successors(idle).empty())
     prospect = {std::nullopt, "its checkpoint in memory is lost", CheckpointId{}};
   links_.await_parted_members(prospect);
   // The missing pieces may be with those that wait for another plan.
@@ -169,7 +169,8 @@ void Planning::try_to_plan(const Launchers& idle, bool others_are_busy) {
   } else if (!wait_.lost_since) {
     wait_.lost_since = state_.awake;
   }
-  wait_.was_cut |= prospect.is_loss() || prospect.is_outage;
+  wait_.was_cut |= prospect.is_loss() || prospect.is_outage ||
+                   (rules_.slack > 0 && !prospect.plan && !others_are_busy);
   if (prospect.is_loss()) do_without_memory(prospect, idle);
   const bool is_surveyed = links_.survey(prospect.plan, idle);
   self_.outlook.last_words = {};
@@ -202,6 +203,11 @@ void Planning::try_to_plan(const Launchers& idle, bool others_are_busy) {
 bool Planning::may_yet_improve(const AttemptPlan& plan, const Launchers& idle) const {
   for (std::size_t place = 0; !wait_.lost_since && place < state_.last_members.size(); ++place) {
     const LauncherId last = state_.last_members[place].id();
+    if (plan.members.size() != state_.last_members.size()) {
+      if (wait_.was_cut && !plan.has_member(last.incarnation) && !roster_[last].has_exited())
+        return true;
+      continue;
+    }
     const LauncherId next = plan.members[place].id();
     // A launcher that the cut has parted from the twin has seen no loss, but the twin shows it.
     if ((wait_.was_cut || next.launcher == last.launcher) && next != last &&
@@ -314,7 +320,7 @@ bool Planning::has_open_proposal() {
 
 /// As in Outlook.
 bool Planning::are_all_members_dead(const Launchers& idle) const {
-  const Launchers successors = list_successors(idle, rules_.places);
+  const Launchers successors = list_successors(idle);
   if (successors.empty()) return false;
   const Vote& last = successors.front()->vote;
   std::set<int> dead;
@@ -325,7 +331,7 @@ bool Planning::are_all_members_dead(const Launchers& idle) const {
     if (heir.status.incarnation != 0 && !heir.is_present && !heir.has_exited()) return false;
     if (peer.has_exited() && vote.run == last.run && vote.ran == last.ran) dead.insert(id.launcher);
   }
-  return std::ssize(dead) >= rules_.places;
+  return std::ssize(dead) >= last.places;
 }
 
 /// The job may go on from its disk. Or its script may skip the Job, if that had finished.
@@ -344,13 +350,12 @@ void Planning::do_without_memory(Prospect& loss, const Launchers& idle) {
       waited < kSettling || std::ranges::any_of(roster_.all(), [](const auto& each) {
         return !each.second.is_present && !each.second.has_exited();
       });
-  Prospect without =
-      plan_without_memory(loss, idle, rules_.places, rules_.spares, state_.last_members);
+  Prospect without = plan_without_memory(loss, idle, rules_.size(), state_.last_members);
   if (!traces_.has_disk(idle) && without.plan && waited < rules_.patience && may_return)
     return state_.hold_wait();
   // Where only successors speak for the last attempt, no piece is known to be lost.
   const bool may_be_held =
-      !list_successors(idle, rules_.places).empty() &&
+      !list_successors(idle).empty() &&
       std::ranges::none_of(idle, [](const Status* each) { return each->outlook.members_are_dead; });
   if (without.plan && waited < rules_.patience && may_be_held) {
     self_.outlook.advice =
@@ -376,7 +381,7 @@ LastWords Planning::explain(const Prospect& prospect) const {
   if (prospect.is_loss()) {
     // A launcher that hears nobody may itself have been replaced.
     const bool may_be_replaced =
-        std::ssize(vanished) >= std::min(rules_.places, state_.launchers() - 1) ||
+        std::ssize(vanished) >= std::min(rules_.least_places(), state_.launchers() - 1) ||
         state_.may_the_unheard_go_on();
     if (vanished.empty() || !may_be_replaced) return {prospect.obstacle};
     return {name_all("launcher", vanished) +
@@ -388,7 +393,7 @@ LastWords Planning::explain(const Prospect& prospect) const {
            (self_.role == Role::stand_in || roster_.best(launcher).status.run == self_.run);
   });
   const std::string cause = describe_wait(prospect.obstacle, rules_.patience);
-  if (were_in_run < rules_.places) return {cause};
+  if (were_in_run < rules_.least_places()) return {cause};
   return {cause + "; the others may have finished the job without this one", true};
 }
 

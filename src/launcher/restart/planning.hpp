@@ -37,7 +37,7 @@ class Planning : AgreementPart {
     std::optional<Duration> plannable_since{};
     std::optional<Duration> lost_since{};
     Prospect last_prospect{};  ///< From before any launcher gave up on this wait.
-    bool was_cut = false;      ///< Holders have been missing, or the data network down.
+    bool was_cut = false;      ///< Too few have been heard, or the data network was down.
   };
 
   /// The last word of another launcher, which has given up.

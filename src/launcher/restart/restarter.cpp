@@ -62,11 +62,16 @@ AttemptRules rules_for(const Launch& launch, const Settings& settings) {
           .patience = settings.startup_timeout,
           .has_fixed_ports = settings.port != 0,
           .has_disk = !settings.checkpoint_dir.empty(),
-          .step_timeout = launch.restarts.step_timeout};
+          .step_timeout = launch.restarts.step_timeout,
+          .slack = launch.seat && launch.restarts.min_nodes != 0
+                       ? launch.layout.nodes() - launch.restarts.min_nodes
+                       : 0};
 }
 
-Launch at_place(Launch launch, int place) {
-  if (launch.seat) launch.seat->node = place;
+Launch at_place(Launch launch, const AttemptPlan& plan, int place) {
+  if (!launch.seat) return launch;
+  launch.seat->node = place;
+  launch.layout = launch.layout.first_nodes(static_cast<int>(plan.members.size()));
   return launch;
 }
 
@@ -90,7 +95,7 @@ class Restarter {
                     .trace = legacy_ ? legacy_->trace() : RunTrace{}},
                    launch.seat ? launch.seat->run : RunId{}, clock_now()),
         input_(settings.startup_timeout, meeting ? kShutdownSpread : 0s),
-        checkpoints_(launch.layout, rules_.places, input_) {
+        checkpoints_(launch, rules_.places, input_) {
     checkpoints_.ledger().on_store([this](const Checkpoint& stored) {
       agreement_.budget().note_stored(stored);
       if (!legacy_) return;
@@ -119,7 +124,7 @@ class Restarter {
  private:
   struct Attempt {
     Attempt(Restarter& owner, const AttemptPlan& plan, int place)
-        : launch(at_place(owner.launch_, place)),
+        : launch(at_place(owner.launch_, plan, place)),
           line(plan, place, owner.settings_.startup_timeout, owner.mesh_ ? &*owner.mesh_ : nullptr),
           supervisor(launch, owner.settings_, owner.spawner_, line, &owner.checkpoints_),
           fence(owner.agreement_, supervisor) {}
@@ -346,8 +351,12 @@ class Restarter {
       if (supervisor.is_suspended() || supervisor.is_output_held_up())
         agreement_.pace().note_suspension();
     }
-    checkpoints_.set_wants_to_move(bulletins.is_slow() && agreement_.pace().may_move());
-    if (checkpoints_.have_stopped_to_move()) supervisor.fail("the job leaves a slow machine");
+    const JobPace& pace = agreement_.pace();
+    checkpoints_.set_wants_to_move(pace.wants_to_grow() ||
+                                   (bulletins.is_slow() && pace.may_move()));
+    if (checkpoints_.have_stopped_to_move())
+      supervisor.fail(pace.is_shrunk() ? "machines have returned"
+                                       : "the job leaves a slow machine");
     bulletins.show(agreement_.pace().spares(), agreement_.status().history.restarts,
                    agreement_.budget().last_restart());
   }

@@ -63,9 +63,9 @@ bool RunTies::is_left_over() const {
   const auto given_way = std::ranges::count_if(
       outsiders_, [&](const auto& each) { return roster_.best(each.first).is_gone; });
   // A stand-in hears of few. If it is a spare, it takes no checkpoint with it.
-  const bool goes_early = self_.role == Role::stand_in &&
-                          self_.history.ballot < self_.newest_ballot &&
-                          given_way >= roster_.succession().standing() && given_way > rules_.spares;
+  const bool goes_early =
+      self_.role == Role::stand_in && self_.history.ballot < self_.newest_ballot &&
+      given_way >= roster_.succession().standing() && given_way > rules_.spares + rules_.slack;
   return self_.run != 0 && (given_way >= rules_.places || goes_early);
 }
 

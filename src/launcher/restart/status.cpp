@@ -11,9 +11,10 @@ void from_json(const nlohmann::json& tree, IpAddress& address) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, ballot, sequence, job)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, name, programs, commands)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Owner, name, programs, commands, first_program, first_command)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sequel, has_left, is_passed, is_shared)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, copy_of, has_folder)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, copy_of, has_folder,
+                                   shortfall)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, origin, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Headway, furthest, forgiven)
@@ -26,11 +27,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, launcher, incarnation, ballot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Move, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptPlan, run, ballot, follows, tag, is_first, is_retry,
                                    is_trial, restarts, headway, members, lenders, roll, base, input,
-                                   faults, paces, move, news)
+                                   faults, paces, move, barred, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, ballot, tag, restarts, place, stored, faults,
                                    has_succeeded, ranks_have_left, has_stopped, blamed_launcher,
                                    short_launcher, is_excused, saw_silence, was_slow, pace, paces,
-                                   move)
+                                   move, shortfall, barred, invited)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherId, launcher, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Trouble, cause, ends_up_to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastWords, cause, is_in_doubt)
@@ -58,7 +59,7 @@ bool fits_job(const Status& status, int places, int launchers) {
     return is_place(holding.own_place) && std::ranges::all_of(holding.places, is_place);
   };
   if (status.proposal &&
-      (std::ssize(status.proposal->members) != places ||
+      (!is_place(static_cast<int>(status.proposal->members.size()) - 1) ||
        status.proposal->roll.electorates.empty() ||
        !std::ranges::all_of(status.proposal->lenders, is_launcher, &Member::launcher) ||
        !std::ranges::all_of(status.proposal->members, is_launcher, &Member::launcher))) {

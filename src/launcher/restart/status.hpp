@@ -35,6 +35,9 @@ struct Owner {
   std::string name{};
   std::uint64_t programs = 0;  ///< A hash of the names of its ranks' programs.
   std::uint64_t commands = 0;  ///< A hash of their command lines.
+  // The same of rank 0 alone, to compare Jobs of different sizes.
+  std::uint64_t first_program = 0;
+  std::uint64_t first_command = 0;
 };
 
 /// What a launcher has seen since a checkpoint was made. Each member only grows.
@@ -61,6 +64,7 @@ struct Checkpoint {
   /// did.
   CheckpointId copy_of{};
   bool has_folder = false;  ///< Its Job keeps copies on disk, perhaps by its script's choice.
+  int shortfall = 0;        ///< Its attempt had so many places fewer than the job.
 
   bool exists() const { return id.ballot != 0; }
   /// Checkpoints of one origin have the same bytes, so a restore may mix their pieces.
@@ -126,10 +130,13 @@ inline bool is_bad(const Faults& faults, int launcher) {
 /// By place, the job's steps a second as that node last left a slow machine.
 using Paces = std::map<int, double>;
 
-/// The move that has led to an attempt. It is undone if that fails before its first checkpoint.
+/// The move or growth that has led to an attempt. It is undone if that fails before its first
+/// checkpoint.
 struct Move {
-  int from = -1;        ///< The slow launcher, or -1 if there was no move.
+  int from = -1;        ///< The slow launcher, or -1 if the job has not left one.
   std::vector<int> to;  ///< The launchers that are new in the attempt.
+
+  bool exists() const { return from >= 0 || !to.empty(); }
 };
 
 /// A proposed attempt.
@@ -151,6 +158,8 @@ struct AttemptPlan {
   Faults faults;  ///< Of the attempts before it.
   Paces paces;
   Move move;
+  /// The job would rather be smaller than run on these launchers. Only with slack.
+  std::set<int> barred;
   std::string news;  ///< The cause of the restart, and who replaces whom.
 
   bool has_member(std::uint64_t incarnation) const {
@@ -184,10 +193,13 @@ struct History {
   double pace = 0;           ///< The steps a second until then.
   Paces paces{};             ///< Of the attempts before it.
   Move move{};
+  int shortfall = 0;        ///< As in Checkpoint.
+  std::set<int> barred{};   ///< As in its plan.
+  std::set<int> invited{};  ///< On node 0. The ranks stopped so that the job could grow by these.
 
   /// Whether a failure now undoes a move. A restore is no new checkpoint.
   bool would_undo_move(const Checkpoint& newest) const {
-    return move.from >= 0 && newest.exists() && newest.origin().ballot < ballot;
+    return move.exists() && newest.exists() && newest.origin().ballot < ballot;
   }
 };
 

@@ -62,6 +62,14 @@ foreach(variant IN ITEMS general twins "general;--followers;--shutdowns;--disks"
   set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
 endforeach()
 
+foreach(variant IN ITEMS general twins data slow rolling "general;--followers" "twins;--followers;--shutdowns"
+                         "general;--shutdowns;--disks;--dead-disks" "general;--long-runs")
+  string(REPLACE ";--" . name "restart.simulator.min_nodes.${variant}")
+  add_test(NAME ${name}
+           COMMAND simulate-restarts --min-nodes --theme ${variant} --count $<IF:$<CONFIG:Sanitize>,8,200>)
+  set_tests_properties(${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 300)
+endforeach()
+
 # In seed 73, all machines crash just after the run has succeeded.
 foreach(variant IN ITEMS general "general;--followers;--shutdowns")
   string(REPLACE ";--" . name "restart.simulator.dead_disks.${variant}")
@@ -158,7 +166,7 @@ plant_in_launcher(newest_counts_as_confirmed "P8: a job that could" planner.cpp
 plant_in_launcher(lost_pieces_go_unnoticed "P8: .* not whole" planner.cpp
                   "if (!base.exists()) return {}" "if (true) return {}")
 plant_in_launcher(reboot_counts_as_caught_up "P8: (began|restored)|runs" attempt_agreement.cpp
-                  "running < rules_.places" "false")
+                  "running < rules_.places - member->history.shortfall" "false")
 plant_in_launcher(stale_plans_are_accepted P8 planning.cpp
                   "seen.incarnation != self_.incarnation || seen.ballot != self_.ballot"
                   "plan->tag == self_.tag")
@@ -208,9 +216,16 @@ plant_in_launcher(slow_machines_are_planned_again move planner.cpp
 plant_in_launcher(hangs_go_unnoticed "move: the restarts|progress" job_pace.cpp
                   "if (!is_stalled ||" "if (true ||" --theme slow)
 
+# These show only where a job may shrink.
+plant_in_launcher(jobs_never_shrink "P8: a job that could" planner.cpp
+                  "is_first ? places : places - size.slack" "places" --min-nodes)
+plant_in_launcher(jobs_never_grow size job_pace.cpp "!welcome.empty()" "false" --min-nodes)
+plant_in_launcher(checkpoints_forget_their_size "P8: a job that could" planner.cpp
+                  "held(places - base.shortfall)" "held(places)" --min-nodes)
+
 # These show only where some launchers are followers.
 plant_in_launcher(followers_decide_success outcome attempt_watch.cpp
-                  "listed < rules_.places" "false" --followers)
+                  "listed < state_.plan_size()" "false" --followers)
 plant_in_launcher(old_news_introduce_a_newcomer runs attempt_watch.cpp
                   "peer.status.newcomers == newcomers" "true" --followers)
 plant_in_launcher(followers_are_not_surveyed data planning.cpp

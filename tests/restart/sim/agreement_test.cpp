@@ -432,7 +432,7 @@ TEST(KnownIssues, ACheckpointThatAllSurvivorsStoredHidesTheOneBefore) {
   Status survivor;
   survivor.history = {.ballot = 2, .stored = later};
   survivor.holdings = {{kSaved.id, 0, {0, 2}}, {later.id, 0, {0, 2}}};
-  EXPECT_EQ(plan_attempt({&survivor, &replaced}, 3, 1, {}).lost, later.id);
+  EXPECT_EQ(plan_attempt({&survivor, &replaced}, {3, 1}, {}).lost, later.id);
 }
 
 /// Ranks 0 and 1 cannot reach each other, and a firewall drops every probe.

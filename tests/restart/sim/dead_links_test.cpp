@@ -41,7 +41,7 @@ struct Survivors {
   }
 
   Prospect prospect() const {
-    return plan_attempt(idle, places, static_cast<int>(statuses.size()) - places, {});
+    return plan_attempt(idle, {places, static_cast<int>(statuses.size()) - places}, {});
   }
 
   bool is_surveyed(int rank) const {

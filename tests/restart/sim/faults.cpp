@@ -13,8 +13,17 @@ bool World::may_lose_memory() {
     return entry.second.commits() > 0 && can_communicate(entry.second);
   });
   if (runs && whole_since_ == kNever) whole_since_ = now_;
-  const bool all_are_up = std::ranges::all_of(
-      machines_, [](const Machine& machine) { return machine.launcher != nullptr; });
+  const auto is_up = [](const Machine& machine) { return machine.launcher != nullptr; };
+  if (rules_.slack > 0) {
+    // Those that stay away must leave enough for one more loss.
+    const auto is_ready = [&](const Machine& each) {
+      return is_up(each) ? each.launcher->agreement.status().caught_up : each.boots_at == kNever;
+    };
+    return runs && now_ > std::max(whole_since_, calm_from_) + 3s &&
+           std::ranges::all_of(machines_, is_ready) &&
+           std::ranges::count_if(machines_, is_up) > rules_.least_places();
+  }
+  const bool all_are_up = std::ranges::all_of(machines_, is_up);
   return whole_since_ != kNever && all_are_up &&
          (rules_.places > rules_.spares + 1 ||
           (runs && now_ > std::max(whole_since_, calm_from_) + 3s));
@@ -160,7 +169,14 @@ void World::strike() {
     if (kind == 4 && dice_.chance(0.5)) announce_shutdown(victim);
     lose_memory(victim, kind == 4);
     whole_since_ = kNever;
-    const bool returns = must_succeed_ ? rules_.spares == 0 || faults_left_ > 0 : dice_.chance(0.8);
+    bool returns = must_succeed_ ? rules_.spares == 0 || faults_left_ > 0 : dice_.chance(0.8);
+    if (rules_.slack > 0) {
+      const auto left = std::ranges::count_if(
+          machines_, [](const Machine& each) { return each.launcher != nullptr; });
+      returns =
+          dice_.chance(0.6) || (must_succeed_ && left == rules_.least_places() && faults_left_ > 0);
+      if (dice_.chance(0.3)) next_fault_ = until + 15s;
+    }
     if (returns) machine.boots_at = dice_.chance(0.3) ? now_ + 1ms : until;
   }
 }

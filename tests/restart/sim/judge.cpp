@@ -5,7 +5,8 @@
 
 namespace restart_sim {
 
-int Judge::on_join() {
+int Judge::on_join(int nodes) {
+  nodes_at_work_ = nodes;
   if (--attempts_left_ < 0) throw Violation("limit: more attempts ran than were allowed");
   if (have_left_) throw Violation("finished: a job that all ranks had left ran again");
   earlier_step_ = confirmed_step_;

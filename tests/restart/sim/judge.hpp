@@ -22,8 +22,8 @@ inline constexpr State kGarbage = UINT64_MAX;
 
 class Judge {
  public:
-  Judge(int nodes, int max_restarts)
-      : nodes_at_work_(nodes), max_restarts_(max_restarts), attempts_left_(max_restarts + 1) {}
+  explicit Judge(int max_restarts)
+      : max_restarts_(max_restarts), attempts_left_(max_restarts + 1) {}
 
   /// From now on, a confirmed checkpoint of a new step gives all restarts back.
   void renew_after_progress() { renews_ = true; }
@@ -31,7 +31,7 @@ class Judge {
   bool has_passed_all_earlier_attempts(std::uint64_t step) const { return step > earlier_step_; }
 
   /// All ranks of an attempt have met. Returns its number.
-  int on_join();
+  int on_join(int nodes);
   /// How many attempts have live ranks on all their nodes at this moment.
   static void on_attempts_alive(int count);
   State on_checkpoint_call(int attempt);
@@ -59,7 +59,7 @@ class Judge {
  private:
   void require_newest(int attempt) const;
 
-  int nodes_at_work_;
+  int nodes_at_work_ = 1;
   int max_restarts_;
   int attempts_left_;
   bool renews_ = false;

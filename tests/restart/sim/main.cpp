@@ -29,6 +29,8 @@ int main(int argc, char** argv) {
   app.add_flag("--dead-disks", disks_fail, "Let those disks fail")->needs("--disks");
   bool is_long = false;
   app.add_flag("--long-runs", is_long, "Allow few restarts, and count them anew after progress");
+  bool may_shrink = false;
+  app.add_flag("--min-nodes", may_shrink, "Let the job go on with just over half of its launchers");
   app.add_option("--seed", first, "The first schedule");
   app.add_option("--count", count, "How many schedules");
   std::string sought;
@@ -40,26 +42,31 @@ int main(int argc, char** argv) {
   long successes = 0;
   long faults = 0;
   long attempts = 0;
+  long smaller = 0;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
       restart_sim::World world(themes.at(theme), has_followers, has_shutdowns, has_disks, seed,
                                traces);
       if (disks_fail) world.let_disks_fail();
       if (is_long) world.let_run_long();
+      if (may_shrink) world.let_shrink();
       const restart_sim::Result result = world.run();
       successes += result.succeeded ? 1 : 0;
       faults += result.faults;
       attempts += result.attempts;
+      smaller += result.smaller_attempts;
     } catch (const restart_sim::Violation& violation) {
-      fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{}{}{}{} --trace)\n",
+      fmt::print("VIOLATION {} (replay with --theme {} --seed {}{}{}{}{}{}{} --trace)\n",
                  violation.what(), theme, seed, has_followers ? " --followers" : "",
                  has_shutdowns ? " --shutdowns" : "", has_disks ? " --disks" : "",
-                 disks_fail ? " --dead-disks" : "", is_long ? " --long-runs" : "");
+                 disks_fail ? " --dead-disks" : "", is_long ? " --long-runs" : "",
+                 may_shrink ? " --min-nodes" : "");
       if (std::string_view(violation.what()).starts_with(sought)) return 1;
       has_failed = true;
     }
   }
   if (has_failed) return 1;
+  if (may_shrink) fmt::print("{} attempts had fewer nodes\n", smaller);
   fmt::print("{} schedules, {} faults, {} attempts, {} jobs finished, no violation\n", count,
              faults, attempts, successes);
   return 0;

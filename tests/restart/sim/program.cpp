@@ -6,14 +6,16 @@ namespace restart_sim {
 
 Program::Program(const landfall::JobLayout& layout, const landfall::AttemptPlan& plan, Judge& judge,
                  Contents& contents, JobFolderModel& folder)
-    : layout_(layout),
+    : layout_(layout.first_nodes(static_cast<int>(plan.members.size()))),
+      shortfall_(layout.nodes() - layout_.nodes()),
+      base_ranks_(layout.first_rank(layout.nodes() - plan.base.shortfall)),
       plan_(plan),
       judge_(judge),
       contents_(contents),
       folder_(folder),
       memory_(contents.size()),
-      nodes_(layout.nodes()),
-      ranks_(layout.ranks()),
+      nodes_(layout_.nodes()),
+      ranks_(layout_.ranks()),
       step_(plan.base.step) {
   contents.resize(memory_ + 4 * layout.ranks(), kGarbage);
 }
@@ -54,11 +56,11 @@ State Program::read_base() const {
     judge_.on_going_back(folder_.newest);
     return folder_.newest;
   }
-  std::vector<State> by_rank(layout_.ranks(), plan_.base.exists() ? kGarbage : kBeginning);
+  std::vector<State> by_rank(base_ranks_, plan_.base.exists() ? kGarbage : kBeginning);
   for (const Node& node : nodes_) {
     for (const auto& [maker, deposit] : node.ledger->deposits_of(plan_.base.origin())) {
       for (const auto& [piece, file] : deposit) {
-        if (contents_[piece.offset] == piece.checksum) by_rank[piece.rank] = piece.checksum;
+        if (contents_[piece.offset] == piece.checksum) by_rank.at(piece.rank) = piece.checksum;
       }
     }
   }
@@ -80,7 +82,7 @@ void Program::communicate(std::uint64_t last_step) {
   };
   if (has_finished_ || has_stopped_to_move_ || hangs_ || has_lost_checkpoint_) return;
   if (!has_joined()) {
-    attempt_ = judge_.on_join();
+    attempt_ = judge_.on_join(nodes());
     has_lost_checkpoint_ =
         !plan_.base.exists() && !plan_.base.names.empty() && folder_.newest == kBeginning;
     if (has_lost_checkpoint_) return;
@@ -110,19 +112,26 @@ void Program::compute(int place, Dice& dice) {
   if (nodes_[place].ledger == nullptr) return;
   landfall::Ledger& ledger = *nodes_[place].ledger;
   const landfall::CheckpointId id{plan_.ballot, sequence_};
+  const std::uint64_t size =
+      layout_.ranks();  // As its bytes, a piece tells how many belong together.
   for (int rank = layout_.first_rank(place); rank < layout_.first_rank(place + 1); ++rank) {
     Rank& mine = ranks_[rank];
     if (dice.chance(0.5)) continue;
     if (mine.stored < sequence_) {
       mine.stored = sequence_;
-      landfall::Deposit pieces{{{rank, 1, state_, offset_of(rank, false), rank}, nullptr}};
+      landfall::Deposit pieces{{{rank, size, state_, offset_of(rank, false), rank}, nullptr}};
       for (int ward = 0; ward < layout_.ranks(); ++ward) {
         if (keeper_of(ward) == rank)
-          pieces.push_back({{ward, 1, state_, offset_of(ward, true), ward}, nullptr});
+          pieces.push_back({{ward, size, state_, offset_of(ward, true), ward}, nullptr});
       }
-      landfall::Checkpoint checkpoint{
-          .id = id, .step = step_, .names = {0}, .has_folder = folder_.exists};
-      if (step_ == plan_.base.step) checkpoint.copy_of = plan_.base.origin();
+      landfall::Checkpoint checkpoint{.id = id,
+                                      .step = step_,
+                                      .names = {0},
+                                      .has_folder = folder_.exists,
+                                      .shortfall = shortfall_};
+      // Other ranks make other pieces.
+      if (step_ == plan_.base.step && shortfall_ == plan_.base.shortfall)
+        checkpoint.copy_of = plan_.base.origin();
       ledger.store(rank, checkpoint, pieces);
     } else if (mine.confirmed < committed_) {
       mine.confirmed = committed_;

@@ -48,6 +48,7 @@ class Program {
 
   /// Their restore has found neither memory nor a checkpoint in the folder.
   bool has_lost_checkpoint() const { return has_lost_checkpoint_; }
+  int nodes() const { return layout_.nodes(); }
   bool has_joined() const { return attempt_ != 0; }
   bool has_finished() const { return has_finished_; }
   std::uint64_t commits() const { return committed_; }
@@ -69,7 +70,9 @@ class Program {
   int keeper_of(int rank) const;
   std::uint64_t offset_of(int rank, bool is_second_copy) const;
 
-  const landfall::JobLayout& layout_;
+  landfall::JobLayout layout_;
+  int shortfall_;
+  int base_ranks_;
   landfall::AttemptPlan plan_;
   Judge& judge_;
   Contents& contents_;

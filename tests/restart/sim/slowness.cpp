@@ -41,7 +41,7 @@ void World::judge_slow_machines(const Program& program) {
   for (int index = 0; index < count_; ++index)
     has_spare |= !machines_[index].was_left && !machines_[index].is_broken &&
                  std::ranges::count(members, index) == 0;
-  for (int place = 0; place < rules_.places; ++place) {
+  for (int place = 0; place < program.nodes(); ++place) {
     const Machine& machine = machines_[members[place]];
     if (has_spare && (machine.was_left || (machine.is_slow && !unhelped_places_.contains(place))))
       throw Violation("move: a slow machine was kept beside a spare");

@@ -46,7 +46,7 @@ World::World(Theme theme, bool has_followers, bool has_shutdowns, bool has_disks
       machines_(count_),
       links_(count_ * count_),
       judges_(dice_.chance(0.3) && theme == Theme::general && !has_shutdowns && !has_disks ? 2 : 1,
-              Judge(rules_.places, rules_.max_restarts)),
+              Judge(rules_.max_restarts)),
       faults_left_(1 + dice_.below(10)),
       mean_gap_(dice_.chance(0.5) ? 600ms : 4s),
       slow_share_(dice_.chance(0.5) ? 0 : 0.2 * dice_.fraction()),
@@ -60,14 +60,14 @@ World::World(Theme theme, bool has_followers, bool has_shutdowns, bool has_disks
   if (theme == Theme::coordinators) faults_left_ = 3;
   if (theme == Theme::data) {
     rules_.max_restarts = faults_left_;
-    judges_ = {Judge(rules_.places, rules_.max_restarts)};
+    judges_ = {Judge(rules_.max_restarts)};
   }
   if (theme == Theme::slow) {
     rules_.step_timeout = 5s;
     if (seed % 8 == 2 && rules_.spares > 0)
       machines_[rules_.places + seed / 8 % rules_.spares].is_broken = true;
     if (must_succeed_) rules_.max_restarts = 2;  // One for a hang, and one that moves leave unused.
-    judges_ = {Judge(rules_.places, rules_.max_restarts)};
+    judges_ = {Judge(rules_.max_restarts)};
   }
   next_fault_ = now_ + 500ms + dice_.up_to(3s);
 }
@@ -76,7 +76,7 @@ void World::let_run_long() {
   is_long_ = true;
   must_succeed_ = false;
   rules_.max_restarts = 1 + dice_.below(2);
-  judges_ = {Judge(rules_.places, rules_.max_restarts)};
+  judges_ = {Judge(rules_.max_restarts)};
   judges_[0].renew_after_progress();
 }
 
@@ -93,12 +93,14 @@ Result World::run() {
     for (auto& [tag, program] : programs_) {
       if (can_communicate(program)) program.communicate(last_step());
     }
+    if (rules_.slack > 0) judge_size();
     if (has_followers_) connect();
     for (int index = 0; index < count_ && !is_new_job_; ++index) run_machine(index);
   }
   if (must_succeed_ && !result_.succeeded && !(has_lost_results_ && ended_by_a_loss_))
     throw Violation("P8: a job that could go on did not");
   result_.attempts = static_cast<int>(programs_.size());
+  for (const auto& [tag, size] : sizes_) result_.smaller_attempts += size < rules_.places ? 1 : 0;
   return result_;
 }
 
@@ -236,7 +238,7 @@ void World::replace_twins_of(const Machine& machine) {
 }
 
 bool World::is_checkpoint_held() const {
-  std::map<State, std::set<std::int64_t>> ranks;
+  std::map<std::pair<State, std::uint64_t>, std::set<std::int64_t>> ranks;
   for (const Machine& machine : machines_) {
     if (!machine.launcher) continue;
     const landfall::Ledger& ledger = machine.launcher->ledger;
@@ -244,13 +246,13 @@ bool World::is_checkpoint_held() const {
       for (const auto& [maker, deposit] : ledger.deposits_of(holding.origin)) {
         for (const auto& [piece, file] : deposit) {
           if (contents_[piece.offset] == piece.checksum && judges_[0].allows(piece.checksum))
-            ranks[piece.checksum].insert(piece.rank);
+            ranks[{piece.checksum, piece.bytes}].insert(piece.rank);
         }
       }
     }
   }
   return std::ranges::any_of(
-      ranks, [&](const auto& entry) { return std::ssize(entry.second) == layout_.ranks(); });
+      ranks, [&](const auto& entry) { return entry.second.size() == entry.first.second; });
 }
 
 bool World::is_calm() const {
@@ -377,6 +379,8 @@ void World::act_on_phase(int index, LauncherPhase before) {
                          !is_final(each.launcher->agreement.status().phase);
                 });
   if (is_new_job_) judge_new_job(plan);
+  if (std::ssize(plan.members) < (plan.is_first ? rules_.places : rules_.least_places()))
+    throw Violation("size: an attempt had too few nodes");
   judge_links(index, plan);
   replace_twins_of(machine);
   started_runs_.insert(machine.run);
@@ -412,6 +416,24 @@ void World::judge_links(int index, const landfall::AttemptPlan& plan) {
   }
 }
 
+void World::judge_size() {
+  const Program* program = running_program();
+  const std::vector<int> members = program != nullptr ? program->machines() : std::vector<int>();
+  const auto is_unused = [&](const Machine& machine) {
+    const landfall::AttemptAgreement& first = machines_[members.front()].launcher->agreement;
+    return machine.launcher && machine.run == machines_[members.front()].run &&
+           !is_final(machine.launcher->agreement.status().phase) &&
+           !first.plan().barred.contains(machine.rank) &&
+           landfall::place_in(first.plan(), machine.rank) < 0;
+  };
+  const bool is_undersized = must_succeed_ && theme_ == Theme::general && program != nullptr &&
+                             !program->has_finished() && std::ssize(members) < rules_.places &&
+                             is_calm() && std::ranges::any_of(machines_, is_unused);
+  undersized_since_ = is_undersized ? std::min(undersized_since_, now_) : kNever;
+  if (is_undersized && now_ > undersized_since_ + 10s)
+    throw Violation("size: the job did not grow when a machine had returned");
+}
+
 void World::judge_loss(Launcher& launcher) {
   const Status& status = launcher.agreement.status();
   if (launcher.program != nullptr) launcher.busy_at = now_;
@@ -427,13 +449,15 @@ void World::judge_loss(Launcher& launcher) {
 void World::judge_catching_up(Launcher& launcher) {
   const Status& status = launcher.agreement.status();
   if (status.is_well()) well_at_[status.tag][status.incarnation] = now_;
+  if (status.is_well())
+    sizes_[status.tag] = static_cast<int>(launcher.agreement.plan().members.size());
   if (!status.caught_up || std::exchange(launcher.was_caught_up, true) ||
       status.history.ballot != 0)
     return;
   const auto has_run_since = [&](const auto& attempt) {
     return std::ranges::count_if(attempt.second, [&](const auto& member) {
              return member.second >= launcher.booted_at;
-           }) == rules_.places;
+           }) == sizes_[attempt.first];
   };
   if (std::ranges::none_of(well_at_, has_run_since))
     throw Violation("runs: a launcher took an attempt for current that had ended before its start");
@@ -475,6 +499,10 @@ void World::run_ranks(Machine& machine) {
     if (program.has_lost_checkpoint()) agreement.note_interrupt("the restore has failed");
     if (program.has_lost_checkpoint()) fail_ranks(machine, "the restore has failed");
     if (theme_ == Theme::slow) follow_pace(machine);
+    if (agreement.pace().is_shrunk()) {
+      program.wish_to_move(place, agreement.pace().wants_to_grow());
+      if (program.has_stopped_to_move()) agreement.note_failure("machines have returned");
+    }
     const bool is_stuck =
         (program.has_joined() || theme_ == Theme::data) && !can_communicate(program);
     launcher.stuck_since = is_stuck ? std::min(launcher.stuck_since, now_) : kNever;
@@ -493,7 +521,8 @@ void World::run_ranks(Machine& machine) {
   }
   if (now_ < launcher.reaped_at) return;
   launcher.ledger.end_attempt();
-  if (program.has_stopped_to_move() && program.first_to_ask() == machine.rank) {
+  if (program.has_stopped_to_move() && !agreement.pace().is_shrunk() &&
+      program.first_to_ask() == machine.rank) {
     machine.was_left = true;
     last_left_ = machine.rank;
     if (!unhelped_places_.insert(place).second && must_succeed_)
@@ -504,7 +533,7 @@ void World::run_ranks(Machine& machine) {
   const bool blames = theme_ != Theme::slow || !must_succeed_ || program.has_joined();
   agreement.note_reaped({.stored = launcher.ledger.stored(),
                          .holdings = launcher.ledger.holdings(),
-                         .blamed_place = blames ? dice_.below(rules_.places + 1) - 1 : -1,
+                         .blamed_place = blames ? dice_.below(program.nodes() + 1) - 1 : -1,
                          .ranks_have_left = program.has_finished(),
                          .have_started = launcher.may_start_ranks || program.has_joined(),
                          .have_joined = program.has_joined(),

@@ -73,6 +73,7 @@ struct Result {
   bool succeeded = false;
   int faults = 0;
   int attempts = 0;
+  int smaller_attempts = 0;
 };
 
 enum class Theme {
@@ -109,6 +110,8 @@ class World {
   void let_disks_fail() { disks_fail_ = true; }
   /// Restarts are few, and the launchers hear of progress. The job may then fail for lack of one.
   void let_run_long();
+  /// Lost machines may then stay away beyond the spares, and those that return must be used.
+  void let_shrink() { rules_.slack = rules_.places - ((rules_.places + rules_.spares) / 2 + 1); }
   Result run();
 
  private:
@@ -141,6 +144,7 @@ class World {
   void act_on_phase(int index, LauncherPhase before);
   void exit_launcher(int index);
   void judge_links(int index, const landfall::AttemptPlan& plan);
+  void judge_size();
   void judge_loss(Launcher& launcher);
   void judge_catching_up(Launcher& launcher);
   void judge_calls(const Launcher& launcher) const;
@@ -224,6 +228,7 @@ class World {
   std::set<std::string> losses_;  ///< The last words that have called a checkpoint lost.
   /// By tag and incarnation, when each member of an attempt was last well.
   std::map<std::uint64_t, std::map<std::uint64_t, Time>> well_at_;
+  std::map<std::uint64_t, int> sizes_;  ///< Of the attempts, by tag.
   std::set<int> slow_places_;
   std::set<int> unhelped_places_;  ///< They have moved, and the job has been slow ever since.
   int last_left_ = 0;              ///< The machine.
@@ -238,6 +243,7 @@ class World {
   Time next_fault_;
   Time calm_from_;
   Time whole_since_ = kNever;
+  Time undersized_since_ = kNever;  ///< The job has run on fewer nodes than it could.
   bool is_new_job_ = false;
   bool was_user_told_ = false;     ///< A launcher has exited with an outcome, an error or a loss.
   bool has_lost_results_ = false;  ///< A member lost its memory after the ranks had left.
