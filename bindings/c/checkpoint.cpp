@@ -46,13 +46,48 @@ std::vector<landfall::ArrayForm> forms_of(const lf_array_form* given, size_t cou
   return forms;
 }
 
+template <class Byte>
+struct NamedArrays {
+  NamedArrays(const lf_named_array* given, size_t count) {
+    if (count > 0) required(given, "arrays");
+    for (const auto& [name, decomposition, array, form] : std::span(given, count)) {
+      bytes.emplace_back(static_cast<Byte*>(array.data), array.bytes);
+      forms.push_back(form != nullptr ? forms_of(form, 1)[0] : landfall::ArrayForm{});
+      if (array.tag != nullptr) forms.back().tag = landfall::Tag(array.tag);
+      landfall::ArrayName& named = names.emplace_back();
+      if (name != nullptr) named.name = name;
+      named.element_bytes = array.element_bytes;
+      if (decomposition == nullptr) continue;
+      named.decomposition = &unwrap(decomposition);
+      named.storage = landfall::c::to_grid_array(array, *named.decomposition).storage;
+    }
+  }
+
+  std::vector<std::span<Byte>> bytes;
+  std::vector<landfall::ArrayForm> forms;
+  std::vector<landfall::ArrayName> names;
+};
+
+void note_language() {
+  using landfall::detail::Language;
+  landfall::detail::note_caller(std::exchange(is_caller_fortran, false) ? Language::fortran
+                                                                        : Language::c);
+}
+
+lf_status restore_by(uint64_t* step, bool* restored, const auto& restore) {
+  return guarded([&] {
+    required(step, "step");
+    const std::optional<uint64_t> saved = restore();
+    *step = saved.value_or(*step);
+    if (restored != nullptr) *restored = saved.has_value();
+  });
+}
+
 }  // namespace
 
 lf_status lf_checkpoint_forms(lf_job* job, uint64_t step, const lf_array* arrays,
                               const lf_array_form* forms, size_t count) {
-  using landfall::detail::Language;
-  landfall::detail::note_caller(std::exchange(is_caller_fortran, false) ? Language::fortran
-                                                                        : Language::c);
+  note_language();
   return guarded([&] {
     unwrap(job).checkpoint_bytes(step, spans_of<const std::byte>(arrays, count),
                                  forms_of(forms, count));
@@ -61,12 +96,25 @@ lf_status lf_checkpoint_forms(lf_job* job, uint64_t step, const lf_array* arrays
 
 lf_status lf_restore_forms(lf_job* job, uint64_t* step, const lf_array* arrays,
                            const lf_array_form* forms, size_t count, bool* restored) {
+  return restore_by(step, restored, [&] {
+    return unwrap(job).restore_bytes(spans_of<std::byte>(arrays, count), forms_of(forms, count));
+  });
+}
+
+lf_status lf_checkpoint_named(lf_job* job, uint64_t step, const lf_named_array* arrays,
+                              size_t count) {
+  note_language();
   return guarded([&] {
-    required(step, "step");
-    const auto saved =
-        unwrap(job).restore_bytes(spans_of<std::byte>(arrays, count), forms_of(forms, count));
-    *step = saved.value_or(*step);
-    if (restored != nullptr) *restored = saved.has_value();
+    const NamedArrays<const std::byte> given(arrays, count);
+    unwrap(job).checkpoint_bytes(step, given.bytes, given.forms, given.names);
+  });
+}
+
+lf_status lf_restore_named(lf_job* job, uint64_t* step, const lf_named_array* arrays, size_t count,
+                           bool* restored) {
+  return restore_by(step, restored, [&] {
+    const NamedArrays<std::byte> given(arrays, count);
+    return unwrap(job).restore_bytes(given.bytes, given.forms, given.names);
   });
 }
 

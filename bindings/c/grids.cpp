@@ -14,6 +14,7 @@ using landfall::Indices;
 using landfall::c::guarded;
 using landfall::c::reject;
 using landfall::c::required;
+using landfall::c::to_grid_array;
 using landfall::c::unwrap;
 
 namespace {
@@ -27,7 +28,9 @@ Indices to_indices(const int64_t* entries, int dimensions) {
   return Indices(std::span(entries, entries != nullptr ? dimensions : 0));
 }
 
-GridArray to_grid_array(const lf_grid_array& array, const Decomposition& grid) {
+}  // namespace
+
+GridArray landfall::c::to_grid_array(const lf_grid_array& array, const Decomposition& grid) {
   const int dimensions = grid.shape().size();
   return {{static_cast<std::byte*>(array.data), array.bytes},
           array.element_bytes,
@@ -35,8 +38,6 @@ GridArray to_grid_array(const lf_grid_array& array, const Decomposition& grid) {
           {to_indices(array.margins, dimensions), to_indices(array.margins_after, dimensions),
            array.layers != 0 ? array.layers : 1, to_indices(array.order, dimensions)}};
 }
-
-}  // namespace
 
 lf_status lf_decompose(lf_team* team, int dimensions, const int64_t* shape, const int64_t* first,
                        const int64_t* count, lf_decomposition** grid) {

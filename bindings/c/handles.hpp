@@ -96,4 +96,6 @@ inline const Decomposition& unwrap(const lf_decomposition* grid) {
 }
 inline HaloPlan& unwrap(lf_halo* halo) { return required(halo, "halo").halo; }
 
+GridArray to_grid_array(const lf_grid_array& array, const Decomposition& grid);
+
 }  // namespace landfall::c

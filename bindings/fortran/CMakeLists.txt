@@ -7,7 +7,8 @@ endif()
 add_library(landfall_fortran STATIC c_types.f90 c_api.f90 status.f90 job.f90 memory.F90 geometry.c
                                     descriptor.c exchange.f90 grids.f90 located.f90 join_mpi.f90 typed.F90 checkpoint.f90
                                     flush_units.f90 stop.c checkpoint_disk.f90 checkpoint_hooks.f90
-                                    output.f90 output_unit.f90 output_file.c reopen.f90 landfall.f90)
+                                    checkpoint_named.f90 output.f90 output_unit.f90 output_file.c
+                                    reopen.f90 landfall.f90)
 add_library(Landfall::fortran ALIAS landfall_fortran)
 set_target_properties(landfall_fortran PROPERTIES
   EXPORT_NAME fortran

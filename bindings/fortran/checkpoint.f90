@@ -9,6 +9,7 @@ module landfall3_checkpoint
   implicit none
   private
   public :: lf_array, array_of, lf_checkpoint, lf_restore, lf_saved_sizes
+  public :: c_array, c_form, places_of, forms_of, one_status, note_fortran_caller  ! For the named calls.
 
   type, bind(c) :: c_array
     type(c_ptr) :: data
@@ -95,6 +96,13 @@ contains
     type(c_form) :: forms(size(arrays))
 
     forms = arrays%form
+  end function
+
+  integer(c_int) function one_status(array, name)
+    type(lf_array), intent(in) :: array
+    character(*), intent(in) :: name
+
+    one_status = flaw_status(array%flaw, name)
   end function
 
   integer(c_int) function array_status(arrays) result(status)

@@ -16,6 +16,7 @@ module landfall
   use landfall2_memory, only: lf_bytes
   use landfall3_checkpoint, only: lf_array, lf_checkpoint, lf_restore, lf_saved_sizes
   use landfall2_checkpoint_disk
+  use landfall2_checkpoint_named
   use landfall2_checkpoint_hooks
   use landfall2_output
   use landfall2_grids, only: lf_decomposition, lf_decompose, lf_decompose_evenly, &

@@ -375,6 +375,22 @@ LANDFALL_API lf_status lf_plan_transpose(const lf_decomposition* from, const lf_
                                          const lf_decomposition* to,
                                          const lf_grid_array* destination, lf_plan** plan);
 
+/** For checkpoints that restore on any number of ranks. */
+typedef struct lf_named_array {
+  const char* name; /**< Null for none, as in lf_checkpoint. */
+  /** Over all ranks of the job. Null if the array is the same on all. Then only the `data`, `bytes`
+   * and `tag` of `array` count. */
+  const lf_decomposition* decomposition;
+  lf_grid_array array;
+  const lf_array_form* form; /**< The extents of an array without a decomposition, or null. */
+} lf_named_array;
+
+/** As lf_checkpoint and lf_restore. All ranks give the same names in the same order. */
+LANDFALL_API lf_status lf_checkpoint_named(lf_job* job, uint64_t step, const lf_named_array* arrays,
+                                           size_t count);
+LANDFALL_API lf_status lf_restore_named(lf_job* job, uint64_t* step, const lf_named_array* arrays,
+                                        size_t count, bool* restored);
+
 typedef struct lf_halo_options {
   int64_t widths[LF_MAX_DIMENSIONS]; /**< The cells to fill before the box, and after it. */
   const int64_t* widths_after;       /**< Where those differ, or null. */

@@ -92,8 +92,8 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
     std::vector<std::span<std::byte>> unwritten;
     for (const Bytes array : arrays)
       unwritten.emplace_back(const_cast<std::byte*>(array.data()), array.size());
-    const GivenParts given = describe_arrays("checkpoint", unwritten, forms, names, size());
-    prepare(*this, world, Operation::checkpoint).save(step, given, language);
+    GivenParts given = describe_arrays("checkpoint", unwritten, forms, names, size());
+    prepare(*this, world, Operation::checkpoint).save(step, std::move(given), language);
   });
   session_->show_checkpoint(step);
 }

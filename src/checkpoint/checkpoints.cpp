@@ -150,7 +150,7 @@ void Checkpoints::note_refusal(const std::string& reason) const {
   holder_.note_refusal(reason);
 }
 
-void Checkpoints::save(std::uint64_t step, const GivenParts& given, detail::Language language) {
+void Checkpoints::save(std::uint64_t step, GivenParts given, detail::Language language) {
   call_ = "checkpoint";
   if (disk_) {
     disk_->open(DiskCopies::Purpose::save);
@@ -194,6 +194,7 @@ void Checkpoints::save(std::uint64_t step, const GivenParts& given, detail::Lang
     make_room(step, own.bytes, room.theirs, !confirmed_);
     room.is_laid_out = true;
   }
+  share_layers(given);
   write_sealed_image(given, output, room.own.bytes(), check_);
   commit_new(step, own, room.theirs);
   if (progress_.moves) holder_.stop_to_move();
@@ -474,7 +475,8 @@ void Checkpoints::hand_out(const HeldPiece& image, GivenParts& given, std::uint6
 
 std::vector<std::size_t> Checkpoints::saved_sizes() {
   call_ = "saved_sizes";
-  const std::optional<Offer> offer = agree_on_offer({});
+  GivenParts none;
+  const std::optional<Offer> offer = agree_on_offer(none);
   if (!offer) return {};
   std::vector<std::size_t> sizes;
   if (offer->ranks != job_.size()) {
@@ -528,13 +530,31 @@ bool Checkpoints::agree_on_names(const std::vector<Signature>& signatures,
   return agree(step);
 }
 
-std::optional<Offer> Checkpoints::agree_on_offer(const GivenParts& given) {
+void Checkpoints::share_layers(GivenParts& given) {
+  std::vector<Part*> parts;
+  std::vector<std::uint64_t> ranges;
+  for (GivenPart& each : given) {
+    if (!each.has_idle_ranks) continue;
+    const std::uint64_t layers = parts.emplace_back(&each.part)->layers;
+    ranges.insert(ranges.end(), {layers, layers != 0 ? ~layers : 0});
+  }
+  vote_on_maxima(job_, ranges);
+  for (std::size_t at = 0; at < parts.size(); ++at) {
+    const std::uint64_t most = parts[at]->layers = ranges[2 * at];
+    if (most == 0 || most == ~ranges[2 * at + 1]) continue;
+    throw Error(Code::mismatch, fmt::format("{}: the ranks pass array '{}' with {} to {} layers",
+                                            call_, parts[at]->name, ~ranges[2 * at + 1], most));
+  }
+}
+
+std::optional<Offer> Checkpoints::agree_on_offer(GivenParts& given) {
   vacate_spare();
   spare().is_laid_out = false;  // Missing pieces pass through it.
   catch_up();
   std::optional<Offer> offer = confirmed_;
   if (!offer && loss_.empty()) attempt([&] { offer = holder_.fetch(); });
   agree_on_names(list_signatures(given, false), offer ? std::optional(offer->step) : std::nullopt);
+  share_layers(given);
   if (offer) {
     if (disk_) disk_->open(DiskCopies::Purpose::resume_from_memory);
     return offer;

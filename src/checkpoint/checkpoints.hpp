@@ -21,7 +21,7 @@ class Checkpoints {
  public:
   Checkpoints(Job& job, Memory& memory, const Registration& registration, Outputs& outputs);
 
-  void save(std::uint64_t step, const GivenParts& given, detail::Language language);
+  void save(std::uint64_t step, GivenParts given, detail::Language language);
   std::optional<std::uint64_t> restore(GivenParts given);
   /// What the checkpoint of the last restore() has of the output files.
   const Fields& restored_output() const { return restored_output_; }
@@ -62,10 +62,12 @@ class Checkpoints {
   void vacate_spare();
   /// Asks the launcher for `progress_`. An agree() must follow.
   void catch_up();
-  std::optional<Offer> agree_on_offer(const GivenParts& given);
+  std::optional<Offer> agree_on_offer(GivenParts& given);
   /// agree(), which also throws unless all ranks give the same named arrays.
   bool agree_on_names(const std::vector<Signature>& signatures, std::optional<std::uint64_t> step,
                       bool raise = false);
+  /// Tells ranks with an empty box the layers of the others. Throws if those differ.
+  void share_layers(GivenParts& given);
   // These three give false or nothing if the checkpoint is lost.
   bool restore_on_same_ranks(const Offer& offer, GivenParts& given);
   bool restore_on_other_ranks(const Offer& offer, GivenParts& given);

@@ -34,7 +34,8 @@ void cut_to_box(GivenPart& given, const ArrayName& name, std::string_view label)
   part.shape = name.decomposition->shape();
   part.box = name.decomposition->box();
   const StoredBox stored(part.box, {given.array, name.element_bytes, {}, name.storage}, label);
-  part.layers = name.storage.layers;
+  part.layers = part.box.cells() != 0 ? name.storage.layers : 0;
+  given.has_idle_ranks = std::ranges::count(name.decomposition->boxes(), 0, &GridBox::cells) > 0;
   part.form.extents.clear();
   part.bytes = part.box.cells() * part.cell_bytes();
   Packing cells(name.element_bytes);
@@ -53,7 +54,8 @@ std::string describe_spread(const Part& part) {
 }
 
 void require_fit(const Part& saved, const Part& given, const std::string& label) {
-  if (saved.shape != given.shape || saved.layers != given.layers) {
+  if (saved.shape != given.shape ||
+      (saved.layers != given.layers && saved.layers != 0 && given.layers != 0)) {
     refuse(fmt::format("passes {} with {}, but saved it with {}", label, describe_spread(given),
                        describe_spread(saved)));
   }
@@ -138,7 +140,8 @@ std::vector<Signature> list_signatures(const GivenParts& given, bool with_values
     if (!part.has_name()) continue;
     const std::uint64_t form =
         hash_of(hash_text(part.name), part.form.type.kind, part.form.type.bits, part.layout,
-                part.layers, part.is_decomposed() ? part.element_bytes : part.bytes);
+                each.has_idle_ranks ? 0 : part.layers,
+                part.is_decomposed() ? part.element_bytes : part.bytes);
     const bool has_values = with_values && !part.is_decomposed();
     signatures.push_back({part.name, form, has_values ? disk::checksum_of(each.array) : 0});
   }

@@ -41,6 +41,8 @@ struct GivenPart {
   SavedForm whole_form{};      ///< Of that.
   Packing cells{};             ///< Empty if the part is all of `array`.
   const Decomposition* decomposition = nullptr;
+  /// Some rank has an empty box, and may not know the layers. Its part has 0 until it is told.
+  bool has_idle_ranks = false;
 };
 
 using GivenParts = std::vector<GivenPart>;

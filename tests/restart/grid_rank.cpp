@@ -88,7 +88,7 @@ class State {
 
   void call(const auto& use) {
     auto sea = named(flaw_ == "name" ? "ocean" : "sea", sea_, sea_grid_,
-                     {.margins = margin_, .layers = 2});
+                     {.margins = margin_, .layers = sea_grid_.box().cells() != 0 ? 2 : 1});
     auto salt = named("salt", salt_, sea_grid_);
     auto ice = named("ice", ice_, ice_grid_, {.order = {1, 0}});
     auto time = named("time", time_);

@@ -1,6 +1,6 @@
 """Named arrays restore on other boxes, and on any number of ranks."""
 
-from harness import BIN, main
+from harness import BIN, STOPPED, main
 from test_disk import DiskTest
 
 GRID = BIN / "grid_rank"
@@ -114,6 +114,23 @@ class Output(NamedTest):
         self.assert_refused("rank 2 had output files of its own", "3", "restore")
         self.assert_whole(1, "4", "cut=1 restore open=series@2 write=2@2")
         self.assertEqual((self.folder / "series").read_text(), "1\n2\n")
+
+
+class C(DiskTest):
+    PROGRAMS = ("named_c_rank",) * 3
+
+    def test_shifts_of_other_sizes(self):
+        for step, (program, ranks) in enumerate(zip(self.PROGRAMS, (4, 3, 6))):
+            # One job has one program's name.
+            (self.folder / "model").unlink(missing_ok=True)
+            (self.folder / "model").symlink_to(BIN / program)
+            job = self.launch(f"--ranks-per-node {ranks} --checkpoint-dir {self.dir}", "./model")
+            self.assertEqual(job.finish(), STOPPED, job.text)
+            self.assertEqual(job.text.count(f"restored {step} whole"), ranks, job.text)
+
+
+class Fortran(C):
+    PROGRAMS = ("named_fortran_rank", "named_c_rank", "named_fortran_rank")
 
 
 class LongTables(NamedTest):
