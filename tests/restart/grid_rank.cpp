@@ -50,14 +50,14 @@ class State {
         sea_grid_(cut(job.world(), {flaw == "shape" ? 14 : 13, 17, 90}, seed)),
         ice_grid_(cut(job.world().split(0, -job.rank()).value(), {31, 7}, seed)) {}
 
-  void save(std::uint64_t step) {
+  void save(std::uint64_t step, bool tells = true) {
     fill(step);
     if (flaw_ == "values" && job_.rank() == 1) ++time_;
     call([&](auto&&... arrays) { job_.checkpoint(step, arrays...); });
-    say(fmt::format("saved {}", step));
+    if (tells) say(fmt::format("saved {}", step));
   }
 
-  void restore() {
+  std::uint64_t restore() {
     fill({});
     std::optional<std::uint64_t> step;
     const auto check = [&] {
@@ -72,6 +72,26 @@ class State {
       throw;
     }
     say(fmt::format("restored {} {}", step ? std::to_string(*step) : "nothing", check()));
+    return step.value_or(0);
+  }
+
+  /// Until the file `end` is there. Rank 0 writes a line for each step.
+  void forecast() {
+    std::uint64_t step = restore();
+    std::ofstream series;
+    if (job_.rank() == 0) {
+      series.open("series", std::ios::app);
+      job_.register_output(series);
+    }
+    const std::uint64_t first = step + 1;
+    while (job_.world().allreduce(std::filesystem::exists("end") ? 1 : 0,
+                                  landfall::Reduction::max) == 0) {
+      series << ++step << '\n';
+      ::usleep(20000);
+      save(step, false);
+      if (step == first && job_.rank() == 0) say(fmt::format("runs on {} nodes", job_.nodes()));
+    }
+    if (job_.rank() == 0) say(fmt::format("ends at {}", step));
   }
 
   void say(const std::string& line) const {
@@ -180,6 +200,7 @@ int main(int argc, char** argv) try {
       if (step == "flaw") state.emplace(job, seed, value);
       if (step == "save") state->save(std::stoull(value));
       if (step == "restore") state->restore();
+      if (step == "forecast") state->forecast();
       if (step == "sizes") state->say(fmt::format("sizes {}", fmt::join(job.saved_sizes(), " ")));
       if (step == "unfinished") job.mark_unfinished();
       if (step == "wait_for_disk") job.wait_for_disk();
@@ -208,7 +229,7 @@ int main(int argc, char** argv) try {
       }
     } catch (const landfall::Error& error) {
       state->say(fmt::format("{}: {}", to_string(error.code()), error.what()));
-      if (error.ends_job()) return 1;
+      if (error.ends_job() || step == "forecast") return 1;
     }
   }
 } catch (const std::exception& error) {

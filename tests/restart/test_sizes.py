@@ -1,0 +1,173 @@
+"""--min-nodes: a job goes on with the machines that are left, and grows again.
+
+CAMPAIGN_SEEDS=FIRST-LAST chooses the campaign's seeds."""
+
+import os
+import random
+import re
+import signal
+
+from harness import BIN, wait_for
+from machines import MachinesTest, main_in_a_sandbox
+
+GRID = BIN / "grid_rank"
+
+
+class SizeTest(MachinesTest):
+    NODES, SPARES, LEAST = 5, 0, 3
+    FOLDER = ""
+
+    def boot_model(self, machine, program=GRID):
+        self.boot(machine, f"--ranks-per-node 2 --min-nodes {self.LEAST} --max-restarts 3 "
+                  f"--heap 1MiB {self.FOLDER}", program, "cut=3", "forecast")
+
+    def begin(self):
+        for machine in range(self.NODES + self.SPARES):
+            self.boot_model(machine)
+        self.await_text(f"runs on {self.NODES} nodes")
+
+    def then_runs_on(self, nodes, change):
+        line = f"runs on {nodes} nodes"
+        before = self.text.count(line)
+        change()
+        self.await_text(line, before + 1)
+
+    def ends_well(self):
+        (self.folder / "end").touch()
+        for launcher in self.launchers.values():
+            self.assertEqual(launcher.finish(), 0, self.text)
+        self.assertNotIn("WRONG", self.text)
+        self.assertEqual(self.text.count("restored nothing"), 2 * self.NODES, self.text)
+        last, = re.findall(r"ends at (\d+)", self.text)
+        self.assertEqual((self.folder / "series").read_text().split(),
+                         [str(step) for step in range(1, int(last) + 1)])
+
+
+class Losses(SizeTest):
+    def test_it_shrinks_twice_and_grows_again(self):
+        self.begin()
+        self.then_runs_on(4, lambda: self.kill(0))
+        self.then_runs_on(3, lambda: self.kill(3))
+        self.then_runs_on(4, lambda: self.boot_model(3))
+        self.then_runs_on(5, lambda: self.boot_model(0))
+        self.ends_well()
+        self.assertRegex(self.text, r"restart 1 of 3 from step \d+: .*; the job goes on with 4 of "
+                         "5 nodes, without launcher 0\n")
+        self.assertRegex(self.text, "which uses no restart: machines have returned; the job grows "
+                         "to 5 of 5 nodes, with launcher 0\n")
+        self.assertNotIn("restart 3", self.text)
+
+    def test_it_does_not_go_below_its_least(self):
+        self.LEAST, self.FOLDER = 4, "--startup-timeout 8s"
+        self.begin()
+        self.then_runs_on(4, lambda: self.kill(1))
+        self.kill(2)
+        for launcher in self.launchers.values():
+            self.fails(launcher, "fewer than 4 nodes are left (--min-nodes)")
+
+
+class Cuts(SizeTest):
+    def test_only_the_larger_side_goes_on_and_takes_the_other_back(self):
+        self.begin()
+        self.then_runs_on(3, lambda: self.cut(0, 1))
+        self.then_runs_on(5, lambda: self.heal(0, 1))
+        self.ends_well()
+        self.assertNotIn("runs on 2", self.text)
+
+
+class Shutdowns(SizeTest):
+    def test_both_holders_of_a_piece_leave_it_to_heirs(self):
+        def shut_down():
+            for machine in (1, 3):
+                self.launchers[machine].process.send_signal(signal.SIGTERM)
+            for machine in (1, 3):
+                self.launchers.pop(machine).finish()
+
+        self.begin()
+        self.then_runs_on(3, shut_down)
+        self.ends_well()
+
+
+class Spares(SizeTest):
+    NODES, SPARES = 4, 1
+
+    def test_come_first(self):
+        self.begin()
+        self.then_runs_on(4, lambda: self.kill(1))
+        self.then_runs_on(3, lambda: self.kill(2))
+        self.ends_well()
+
+    def test_a_machine_that_returns_broken_costs_no_restart(self):
+        self.begin()
+        self.then_runs_on(4, lambda: self.kill(1))
+        self.then_runs_on(3, lambda: self.kill(2))
+        self.then_runs_on(3, lambda: self.boot_model(2, "false"))
+        self.ends_well()
+        self.assertEqual(self.text.count("the job grows"), 1, self.text)
+        self.assertNotIn("restart 3", self.text)
+
+
+class Refusals(SizeTest):
+    def test_of_options(self):
+        for options, reason in (
+                ("--min-nodes 3", "--min-nodes needs --max-restarts"),
+                ("--max-restarts 1 --min-nodes 5", "--nodes is only 4"),
+                ("--max-restarts 1 --min-nodes 2", "must be at least 3: over half of the 4 nodes,"),
+                ("--max-restarts 1 --min-nodes 3 --spare-nodes 2", "must be at least 4")):
+            self.fails(self.launch(f"--nodes 4 {options}", "true"), reason, status=2)
+
+    def test_the_first_checkpoint_says_what_the_job_lacks(self):
+        for steps, reason in (("flaw=own", "rank 0 passes array 2 of 6 without a name"),
+                              ("open=own@2", "rank 2 has output files of its own")):
+            job = self.launch("--nodes 3 --min-nodes 2 --max-restarts 3", GRID, steps, "forecast")
+            self.fails(job, "no restart can cure", reason, "leave out --min-nodes")
+            self.assertNotIn("landfall: restart", job.text)
+
+
+class Campaign(SizeTest):
+    """Each fault strikes a job of any size, and a machine returns whenever too few would be left."""
+    NODES, SPARES, LEAST = 7, 0, 4
+    FOLDER = "--checkpoint-dir saved"
+
+    def strike(self, fault, machine):
+        """Returns how the machine comes back."""
+        if fault == "cut":
+            self.cut(machine)
+            return lambda: self.heal(machine)
+        if fault == "pause":
+            self.signal_all(machine, signal.SIGSTOP)
+            return lambda: self.signal_all(machine, signal.SIGCONT)
+        if fault == "shutdown":
+            self.launchers[machine].process.send_signal(signal.SIGTERM)
+            self.launchers.pop(machine).finish()
+        else:
+            self.kill(machine) if fault == "kill" else self.destroy(machine)
+        return lambda: (self.heal(machine), self.boot_model(machine))
+
+    def crash_a_rank(self, machine):
+        wait_for(lambda: self.processes("grid_rank", machine=machine), "a rank")
+        os.kill(self.processes("grid_rank", machine=machine)[0], signal.SIGKILL)
+
+    def test_seeds(self):
+        first, last = map(int, os.environ.get("CAMPAIGN_SEEDS", "1-1").split("-"))
+        self.begin()
+        for seed in range(first, last + 1):
+            chance, away = random.Random(seed), {}
+            for fault in chance.sample(("crash", "cut", "pause", "shutdown", "kill", "power"), 6):
+                while away and (len(away) == 3 or chance.random() < 0.4):
+                    back = away.pop(chance.choice(sorted(away)))
+                    self.then_runs_on(self.NODES - len(away), back)
+                machine = chance.choice(sorted(set(range(self.NODES)) - set(away)))
+                print(f"seed {seed}: {fault} on {machine}, without {sorted(away)}", flush=True)
+                if fault == "crash":
+                    self.then_runs_on(self.NODES - len(away), lambda: self.crash_a_rank(machine))
+                else:
+                    self.then_runs_on(self.NODES - len(away) - 1,
+                                      lambda: away.update({machine: self.strike(fault, machine)}))
+            self.then_runs_on(self.NODES, lambda: [back() for back in away.values()])
+        self.ends_well()
+        self.assertNotIn("going back", self.text)
+
+
+if __name__ == "__main__":
+    main_in_a_sandbox()
