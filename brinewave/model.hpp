@@ -48,6 +48,10 @@ class Model {
   const Audit& audit() const { return audit_; }
 
  private:
+  /// A checkpoint has the field as one array, in which the lines along `axis` follow each other.
+  const landfall::Decomposition& cut(const landfall::Team& world, Axis axis);
+  std::optional<std::uint64_t> restore_lines(landfall::Job& job, Sea& sea);
+
   void disperse() { (slab_.along() == Axis::x ? along_x_ : along_y_).apply(slab_); }
 
   landfall::Buffer<Complex> cells_;
@@ -58,6 +62,8 @@ class Model {
   Dispersion along_y_;
   Audit audit_;
   double focusing_owed_ = 0;
+  std::array<std::optional<landfall::Decomposition>, 2> cuts_;  ///< By axis.
+  std::vector<Complex> saved_lines_;
 };
 
 }  // namespace brinewave

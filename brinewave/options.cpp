@@ -25,14 +25,15 @@ void set_block(Grid& grid, std::size_t bytes) {
 
 void set_sides(Grid& grid, const std::vector<std::size_t>& sides) {
   for (const std::size_t side : sides) {
-    if (side == 0 || side % grid.ranks != 0 || side > kLongestSide) {
+    if (side == 0 || side > kLongestSide) {
       throw CLI::ValidationError(
-          "--grid", fmt::format("a side must be a multiple of the {} ranks, up to {}, not {}",
-                                grid.ranks, kLongestSide, side));
+          "--grid", fmt::format("a side has 1 to {} cells, not {}", kLongestSide, side));
     }
   }
-  grid.tile_x = sides.front() / grid.ranks;
-  grid.tile_y = sides.back() / grid.ranks;
+  grid.tile_x = (sides.front() + grid.ranks - 1) / grid.ranks;
+  grid.tile_y = (sides.back() + grid.ranks - 1) / grid.ranks;
+  grid.padding_x = grid.ranks * grid.tile_x - sides.front();
+  grid.padding_y = grid.ranks * grid.tile_y - sides.back();
 }
 
 /// CLI11 would read a number with a leading zero as octal.

@@ -6,13 +6,17 @@ namespace brinewave {
 
 void Slab::read_line(std::size_t line, std::span<Complex> into) const {
   for (std::size_t tile = 0; tile < grid_.ranks; ++tile) {
-    std::copy_n(segment_start(tile, line), segment(), &into[tile * segment()]);
+    const std::size_t start = grid_.start(along_, tile);
+    std::copy_n(segment_start(tile, line), grid_.start(along_, tile + 1) - start,
+                into.data() + start);
   }
 }
 
 void Slab::write_line(std::size_t line, std::span<const Complex> from) {
   for (std::size_t tile = 0; tile < grid_.ranks; ++tile) {
-    std::copy_n(&from[tile * segment()], segment(), segment_start(tile, line));
+    const std::size_t start = grid_.start(along_, tile);
+    std::copy_n(from.data() + start, grid_.start(along_, tile + 1) - start,
+                segment_start(tile, line));
   }
 }
 

@@ -19,6 +19,7 @@ class Slab {
   Axis along() const { return along_; }
   /// For cells that were restored as they lay.
   void set_along(Axis axis) { along_ = axis; }
+  /// With those of the padding.
   std::size_t lines() const { return grid_.tile(other(along_)); }
   std::span<const Complex> cells() const { return cells_; }
 
@@ -31,10 +32,11 @@ class Slab {
   /// Calls visit(x, y, cell) for each cell, with its place in the whole grid.
   template <class Visit>
   void for_each(Visit visit) const {
-    Complex* cell = cells_.data();
     for (std::size_t tile = 0; tile < grid_.ranks; ++tile) {
-      for (std::size_t line = rank_ * lines(); line < (rank_ + 1) * lines(); ++line) {
-        for (std::size_t i = tile * segment(); i < (tile + 1) * segment(); ++i, ++cell) {
+      for (std::size_t line = rank_ * lines(); line < grid_.start(other(along_), rank_ + 1);
+           ++line) {
+        Complex* cell = segment_start(tile, line - rank_ * lines());
+        for (std::size_t i = tile * segment(); i < grid_.start(along_, tile + 1); ++i, ++cell) {
           along_ == Axis::x ? visit(i, line, *cell) : visit(line, i, *cell);
         }
       }

@@ -8,7 +8,7 @@ add_test(NAME brinewave.model
                  $<TARGET_FILE:brinewave-model-test> --gtest_brief=1)
 set_tests_properties(brinewave.model PROPERTIES TIMEOUT 120 PROCESSORS 2)
 
-foreach(case same_bits resumes names_itself defaults options lost_output)
+foreach(case same_bits resumes any_ranks names_itself defaults options lost_output)
   add_test(NAME brinewave.${case}
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/program_test.py ${bin}
                    Program.test_${case})

@@ -54,6 +54,18 @@ class Program(unittest.TestCase):
         self.assertEqual(resumed["steps_per_second"], 0)
         self.assertEqual(resumed["field_hash"], self.result("--nodes 2", sea)["field_hash"])
 
+    def test_any_ranks(self):
+        sea = "--grid 10x23 --checkpoint-every 3 --steps "
+        with tempfile.TemporaryDirectory() as folder, patch.dict(os.environ, LANDFALL_JOB="sea"):
+            # The shifts go on from steps 3, 6 and 9, whose lines run along each axis in turn.
+            for ranks, steps in ((4, 4), (3, 7), (7, 10), (2, 14)):
+                result = self.result(f"--ranks-per-node {ranks} --checkpoint-dir {folder}",
+                                     f"{sea}{steps}")
+                self.assertEqual(result["field_hash"],
+                                 self.result("--nodes 1", f"{sea}{steps}")["field_hash"])
+                subprocess.run([BIN / "landfall", "checkpoints", folder, "--resume-as", "sea"],
+                               check=True)
+
     def test_names_itself(self):
         sea = "--grid 32x64 --checkpoint-every 10 --steps "
         with tempfile.TemporaryDirectory() as folder, patch.dict(os.environ, LANDFALL_JOB=""):
@@ -87,7 +99,7 @@ class Program(unittest.TestCase):
         layout = "--nodes 2 --ranks-per-node 2"
         self.assertEqual(self.result(layout, "--block 1MiB --steps 1")["block_bytes"], 1 << 20)
         for arguments, cause in [("--block 100", "multiple of 16"),
-                                 ("--grid 30x32", "multiple of the 4 ranks"),
+                                 ("--grid 0x32", "a side has 1 to"),
                                  ("--steps 0", "--steps"),
                                  ("--picture /no/such/folder/sea.png", "cannot write")]:
             with self.subTest(arguments):

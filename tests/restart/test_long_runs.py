@@ -66,7 +66,8 @@ class Stops(LaunchTest):
         job.process.send_signal(signal.SIGUSR1)
         self.assertEqual(job.finish(), STOPPED, job.text)
         step = re.search(r"saved (\d+)", job.text)[1]
-        self.assertIn(f"restored {step} whole", self.succeeds(self.launch(options, GRID, "restore")))
+        text = self.succeeds(self.launch(options, GRID, "restore"))
+        self.assertIn(f"restored {step} whole", text)
 
 
 if __name__ == "__main__":

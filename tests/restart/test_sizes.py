@@ -75,6 +75,30 @@ class Cuts(SizeTest):
         self.assertNotIn("runs on 2", self.text)
 
 
+class Brinewave(SizeTest):
+    NODES, LEAST = 4, 3
+
+    def test_ends_with_the_undisturbed_field(self):
+        model = [BIN / "brinewave", "--no-picture", "--grid", "50x70", "--steps", 500]
+        alone = re.search(r"Field hash +\w+", self.succeeds(self.launch("", *model)))[0]
+
+        def boot(machine):
+            # The delay makes a run last some seconds on any machine.
+            self.boot(machine, "--ranks-per-node 2 --min-nodes 3 --max-restarts 1 --heap 1MiB "
+                      "--network delay=5ms", *model, "--checkpoint-every", 7)
+
+        for machine in range(self.NODES):
+            boot(machine)
+        self.launchers[0].await_text("  step ")
+        self.kill(1)
+        self.await_text("on 6 ranks")
+        boot(1)
+        for launcher in self.launchers.values():
+            self.assertEqual(launcher.finish(), 0, self.text)
+        self.assertIn("the job grows to 4 of 4 nodes", self.text)
+        self.assertEqual(re.findall(r"Field hash +\w+", self.text), [alone, alone])
+
+
 class Shutdowns(SizeTest):
     def test_both_holders_of_a_piece_leave_it_to_heirs(self):
         def shut_down():
@@ -125,7 +149,7 @@ class Refusals(SizeTest):
 
 
 class Campaign(SizeTest):
-    """Each fault strikes a job of any size, and a machine returns whenever too few would be left."""
+    """Faults strike a job of any size, and a machine returns whenever too few would be left."""
     NODES, SPARES, LEAST = 7, 0, 4
     FOLDER = "--checkpoint-dir saved"
 
