@@ -367,6 +367,22 @@ std::set<int> list_barred(const Launchers& idle, const Faults& faults) {
   return barred;
 }
 
+/// Also drops those that cannot be in one plan with the rest.
+void put_best_first(Launchers& chosen, const Poll& poll, const Checkpoint& base, int least,
+                    int places) {
+  std::ranges::stable_sort(chosen, std::greater(), [&](const Status* each) {
+    return std::tuple(holding_of(*each, base) != nullptr, poll.counts(*each), each->history.ballot,
+                      each->caught_up);
+  });
+  drop_the_unconnected(chosen, [&](const Launchers& rest) {
+    Launchers distinct = rest;
+    drop_later_twins(distinct);
+    return std::ssize(distinct) >= least && lost_places(rest, base, places).empty();
+  });
+  put_holders_first(chosen, base);
+  drop_later_twins(chosen);
+}
+
 /// Leaves out the launchers that are barred, or have `too_many` faults or more.
 Prospect plan_without(int too_many, const Faults& faults, const std::set<int>& barred,
                       const Launchers& idle, JobSize size, const std::vector<Member>& previous) {
@@ -391,17 +407,7 @@ Prospect plan_without(int too_many, const Faults& faults, const std::set<int>& b
     return barred.contains(each->launcher) ||
            (faults.contains(each->launcher) && faults.at(each->launcher) >= too_many);
   });
-  std::ranges::stable_sort(chosen, std::greater(), [&](const Status* each) {
-    return std::tuple(holding_of(*each, base) != nullptr, poll.counts(*each), each->history.ballot,
-                      each->caught_up);
-  });
-  drop_the_unconnected(chosen, [&](const Launchers& rest) {
-    Launchers distinct = rest;
-    drop_later_twins(distinct);
-    return std::ssize(distinct) >= least && lost_places(rest, base, places).empty();
-  });
-  put_holders_first(chosen, base);
-  drop_later_twins(chosen);
+  put_best_first(chosen, poll, base, least, places);
   const auto missing = [&] {
     std::vector<bool> present(is_first ? places : places + spares);
     for (const Status* each : chosen) present[each->launcher] = true;

@@ -336,14 +336,7 @@ void World::act_on_phase(int index, LauncherPhase before) {
     judge.on_launcher_success();
     result_.succeeded |= machine.run == 0;
   }
-  if (status.cause.find("no restart is left") != status.cause.rfind("no restart is left"))
-    throw Violation("message: a launcher gave its reason twice");
-  // A launcher that has stored a third checkpoint has seen the second confirmed.
-  if (is_long_ && before != LauncherPhase::failed &&
-      status.cause.find("no restart is left") != std::string::npos &&
-      status.history.stored.id.ballot == status.ballot && status.history.stored.id.sequence > 2 &&
-      judge.has_passed_all_earlier_attempts(status.history.stored.step - 1))
-    throw Violation("limit: a job gave up after progress");
+  judge_limit(status, before, judge);
   // No signal is sent that would end the job, so only its own ranks can make it fail.
   if (status.phase == LauncherPhase::failed && !started_runs_.contains(machine.run)) {
     throw Violation("runs: a launcher took another run's failure for its own");
@@ -414,6 +407,17 @@ void World::judge_links(int index, const landfall::AttemptPlan& plan) {
     if (theme_ == Theme::data && has_probes_ && link(index, member.launcher).data_cut_until > now_)
       throw Violation("data: an attempt began across a link that was known to be dead");
   }
+}
+
+void World::judge_limit(const Status& status, LauncherPhase before, const Judge& judge) const {
+  if (status.cause.find("no restart is left") != status.cause.rfind("no restart is left"))
+    throw Violation("message: a launcher gave its reason twice");
+  // A launcher that has stored a third checkpoint has seen the second confirmed.
+  if (is_long_ && before != LauncherPhase::failed &&
+      status.cause.find("no restart is left") != std::string::npos &&
+      status.history.stored.id.ballot == status.ballot && status.history.stored.id.sequence > 2 &&
+      judge.has_passed_all_earlier_attempts(status.history.stored.step - 1))
+    throw Violation("limit: a job gave up after progress");
 }
 
 void World::judge_size() {

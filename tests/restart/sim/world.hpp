@@ -144,6 +144,7 @@ class World {
   void act_on_phase(int index, LauncherPhase before);
   void exit_launcher(int index);
   void judge_links(int index, const landfall::AttemptPlan& plan);
+  void judge_limit(const Status& status, LauncherPhase before, const Judge& judge) const;
   void judge_size();
   void judge_loss(Launcher& launcher);
   void judge_catching_up(Launcher& launcher);
