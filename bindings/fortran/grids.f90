@@ -20,11 +20,6 @@ module landfall2_grids
     integer, private :: member = 0, dimensions = 0
   end type
 
-  type :: lf_halo
-    type(c_ptr) :: handle = c_null_ptr
-    type(c_ptr), private :: job = c_null_ptr
-  end type
-
   ! A variable that holds a rank's box. It has no `stat`, so the call that takes it reports its flaw.
   type :: lf_grid_array
     private
@@ -35,7 +30,13 @@ module landfall2_grids
     integer(c_int64_t) :: extents(15) = 0
     ! Their sizes are -1 if they were not given.
     integer :: margins_size = -1, order_size = -1
-    integer :: margins(MOST) = 0, order(MOST) = 0
+    integer :: margins(MOST) = 0, order(MOST) = [1, 2, 3, 4]
+  end type
+
+  type :: lf_halo
+    type(c_ptr) :: handle = c_null_ptr
+    type(c_ptr), private :: job = c_null_ptr
+    type(lf_grid_array), allocatable, private :: forms(:)  ! Unless the box is empty.
   end type
 
   type, bind(c) :: c_grid_array
@@ -181,6 +182,11 @@ contains
     status = length_status("first", size(first), size(shape))
     if (status == LF_OK) status = length_status("last", size(last), size(shape))
     if (status == LF_OK) then
+      if (all(last >= first) .and. any(first < 1 .or. last > shape)) then
+        status = rejected("the box must lie between 1 and the shape in each dimension")
+      end if
+    end if
+    if (status == LF_OK) then
       status = c_decompose(team%handle, size(shape), reversed(shape), reversed(first) - 1, &
         max(reversed(last) - reversed(first) + 1, 0_c_int64_t), grid%handle)
     end if
@@ -278,11 +284,10 @@ contains
     character(200) :: complaint
 
     n = grid%dimensions
-    order = [(d, d = 1, MOST)]
+    order = array%order
     status = c_box(grid%handle, grid%member, offset, count)
     if (status /= LF_OK) return
     if (array%margins_size >= 0) status = length_status(name // ": first", array%margins_size, n)
-    if (array%order_size >= 0) order = array%order
     if (array%order_size >= 0 .and. (array%order_size /= n .or. any([(all(order(:n) /= d), d = 1, n)]))) then
       status = rejected(name // ": order must list each dimension of the grid once")
     end if
@@ -364,6 +369,7 @@ contains
     type(stored), target :: rooms(size(arrays))
     type(c_halo_options) :: options
     integer(c_int64_t), target :: after(MOST)
+    integer(c_int64_t) :: offset(MOST), count(MOST)
     integer(c_int) :: status
     integer :: i, n
 
@@ -387,7 +393,11 @@ contains
     if (status == LF_OK) then
       status = c_plan_halo(grid%handle, described, size(arrays, kind=c_size_t), options, halo%handle)
     end if
-    if (status == LF_OK) halo%job = grid%job
+    if (status == LF_OK) status = c_box(grid%handle, grid%member, offset, count)
+    if (status == LF_OK) then
+      halo%job = grid%job
+      if (count(1) /= 0) halo%forms = arrays
+    end if
     call conclude("lf_plan_halo", status, stat)
   end subroutine
 
@@ -403,12 +413,39 @@ contains
       places(i) = c_place(arrays(i)%view%address, arrays(i)%view%bytes)
       if (arrays(i)%view%flaw /= SOUND) then
         status = flaw_status(arrays(i)%view%flaw, name_of(i))
+      else if (differs(i)) then
+        status = rejected(name_of(i) // " differs in its type, shape, first or order from the " // &
+          "array that the halo was made for")
       else if (must_last) then
         status = lasting_status(arrays(i), "an array", halo%job)
       end if
       if (status /= LF_OK) return
     end do
     status = c_halo_use(halo%handle, places, size(arrays, kind=c_size_t))
+
+  contains
+
+    logical function differs(index)
+      integer, intent(in) :: index
+
+      differs = .false.
+      if (.not. allocated(halo%forms)) return
+      if (index <= size(halo%forms)) differs = .not. is_stored_like(arrays(index), halo%forms(index))
+    end function
+  end function
+
+  ! Of bytes only the size is known, which C compares. A step need not repeat `first` and `order`.
+  logical function is_stored_like(array, form)
+    type(lf_grid_array), intent(in) :: array, form
+    character(kind=c_char), pointer :: tag(:), other(:)
+
+    is_stored_like = array%view%is_vouched_for .or. form%view%is_vouched_for
+    if (is_stored_like .or. array%rank /= form%rank .or. any(array%extents /= form%extents)) return
+    if (array%margins_size >= 0 .and. form%margins_size >= 0 .and. any(array%margins /= form%margins)) return
+    if (array%order_size >= 0 .and. any(array%order /= form%order)) return
+    call c_f_pointer(array%view%tag, tag, [c_strlen(array%view%tag)])
+    call c_f_pointer(form%view%tag, other, [c_strlen(form%view%tag)])
+    if (size(tag) == size(other)) is_stored_like = all(tag == other)
   end function
 
   ! Without TARGET, gfortran may assume that a call changes nothing that its argument points to.

@@ -112,6 +112,7 @@ GridArray grid_array(R&& elements, const GridStorage& storage = {}) {
 /// cells that both cover from `source`, which holds this rank's box of `from`, to `destination`.
 /// It involves only the ranks that are linked to this one by such cells, directly or through
 /// others.
+/// Its ready() speaks of a share of the source's box, in the order in which that lies in memory.
 LANDFALL_API Plan plan_transpose(const Decomposition& from, const GridArray& source,
                                  const Decomposition& to, const GridArray& destination);
 
@@ -145,10 +146,12 @@ class LANDFALL_API HaloPlan {
   /// Later steps work on these arrays, which are stored as the first ones were. Not collective.
   template <LentElements... R>
   void use(R&&... arrays) {
-    use_bytes(std::array<std::span<std::byte>, sizeof...(R)>{
-        std::as_writable_bytes(std::span(arrays))...});
+    use_bytes(std::array<std::span<std::byte>, sizeof...(R)>{std::as_writable_bytes(
+                  std::span(arrays))...},
+              std::array<Tag, sizeof...(R)>{tag_of<ElementOf<R>>()...});
   }
-  void use_bytes(std::span<const std::span<std::byte>> arrays);
+  /// With a tag for each array, or none.
+  void use_bytes(std::span<const std::span<std::byte>> arrays, std::span<const Tag> tags = {});
 
   /// start() and wait().
   void run();

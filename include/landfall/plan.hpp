@@ -37,6 +37,11 @@ class LANDFALL_API Plan {
   void wait();
 
  private:
+  friend struct TransposePlanner;
+
+  /// From now on ready() rounds down to so many equal parts of each block.
+  void count_in_slabs(int slabs);
+
   std::unique_ptr<State> state_;
 };
 

@@ -129,7 +129,10 @@ void DeadlockDetector::judge(Session::Call& call, Standing highest) {
   // A leaver takes the blame, so that the job's exit status is its own.
   if (highest.leaver == session_->rank()) {
     call.abort(fmt::format("it is leaving the job, but rank {} waits in {}, and no rank can go on",
-                           waiter, is_for_a_write ? "wait_until" : "a collective"));
+                           waiter,
+                           is_for_a_write       ? "wait_until"
+                           : kind == Kind::halo ? "a halo"
+                                                : "a collective"));
   } else if (highest.leaver < 0 && waiter == session_->rank()) {
     call.abort(
         fmt::format("its {} can never end: every rank waits for another", foremost_wait().name_));

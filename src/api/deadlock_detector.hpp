@@ -19,6 +19,7 @@ class DeadlockDetector {
     word,       ///< For a one-sided write.
     condition,  ///< The same, but it may read a clock: hopeless only once some rank is leaving.
     step,
+    halo,  ///< Like a step, but more likely the cause, since no vote finds its mismatches.
     none,
   };
 

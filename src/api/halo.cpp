@@ -22,6 +22,7 @@ class HaloPlan::State {
     std::uint64_t cells = arrays.size();
     for (const GridArray& array : arrays) {
       cells = hash_of(cells, hash_of_cells(array));
+      tags_.push_back(array.tag);
       if (has_cells_) arrays_.push_back(array.bytes);
     }
     note_allocations(arrays_);
@@ -43,7 +44,7 @@ class HaloPlan::State {
 
   bool is_forked() const { return session_.is_forked(); }
 
-  void use(ScatteredBlock::Arrays arrays) {
+  void use(ScatteredBlock::Arrays arrays, std::span<const Tag> tags) {
     session_.check_not_forked();
     if (!has_cells_) return;
     const auto reject = [](const std::string& complaint) {
@@ -56,6 +57,10 @@ class HaloPlan::State {
       if (arrays[i].size() != arrays_[i].size()) {
         reject(fmt::format("array {} has {} bytes, but the halo was made for one of {}", i + 1,
                            arrays[i].size(), arrays_[i].size()));
+      }
+      if (i < tags.size() && !tags[i].empty() && !tags_[i].empty() && tags[i] != tags_[i]) {
+        reject(fmt::format("array {} holds {}, but the halo was made for {}", i + 1, tags[i].name(),
+                           tags_[i].name()));
       }
       if (arrays[i].data() == nullptr) reject(fmt::format("array {} is null", i + 1));
       if (phase_ != Phase::idle && arrays[i].data() != arrays_[i].data())
@@ -183,7 +188,7 @@ class HaloPlan::State {
 
   void await(Session::Call& call) {
     if (phase_ != Phase::started) return;
-    const DeadlockDetector::Wait wait(*team_->detector(), call, DeadlockDetector::Kind::step,
+    const DeadlockDetector::Wait wait(*team_->detector(), call, DeadlockDetector::Kind::halo,
                                       kName);
     call.await([&] { return exchange_->is_idle(); }, [&] { wait.look(); });
     phase_ = Phase::idle;
@@ -193,6 +198,7 @@ class HaloPlan::State {
   Session& session_;
   bool has_cells_;
   std::vector<std::span<std::byte>> arrays_;  ///< None for an empty box.
+  std::vector<Tag> tags_;
   std::vector<std::uint64_t> allocations_;
   HaloExchange* exchange_ = nullptr;
   Phase phase_ = Phase::idle;
@@ -230,7 +236,9 @@ HaloPlan::~HaloPlan() {
   }
 }
 
-void HaloPlan::use_bytes(std::span<const std::span<std::byte>> arrays) { live(state_).use(arrays); }
+void HaloPlan::use_bytes(std::span<const std::span<std::byte>> arrays, std::span<const Tag> tags) {
+  live(state_).use(arrays, tags);
+}
 void HaloPlan::run() { live(state_).run(); }
 void HaloPlan::release() { live(state_).release(); }
 void HaloPlan::start() { live(state_).start(); }

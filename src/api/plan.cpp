@@ -51,6 +51,7 @@ class Plan::State {
   }
 
   bool is_forked() const { return session_.is_forked(); }
+  void count_in_slabs(int slabs) { slabs_ = slabs; }
 
   void release() {
     check_usable();
@@ -157,6 +158,10 @@ class Plan::State {
                               "start marks the last part",
                               done, all));
     }
+    if (slabs_ != 0) {
+      done = static_cast<int>(std::int64_t{slabs_} * done / all);
+      all = slabs_;
+    }
     const Fraction share{static_cast<std::uint32_t>(done), static_cast<std::uint32_t>(all)};
     if (!request_ || !(share < ready_)) return share;
     throw Error(Code::invalid_argument,
@@ -247,6 +252,7 @@ class Plan::State {
   Fraction ready_;  ///< Of the request's step.
   /// For good: the job is over, or a member has destroyed the plan.
   std::optional<Error> failure_;
+  int slabs_ = 0;
   bool was_cut_short_ = false;  ///< The job is over, and a hook threw or an Error found no memory.
   int exceptions_at_start_ = std::uncaught_exceptions();
 };
@@ -289,6 +295,7 @@ Plan::~Plan() {
   }
 }
 
+void Plan::count_in_slabs(int slabs) { live(state_).count_in_slabs(slabs); }
 void Plan::release() { live(state_).release(); }
 void Plan::ready(int done, int all) { live(state_).ready(done, all); }
 void Plan::start() { live(state_).start(); }

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "api/agreement.hpp"
 #include "base/device_memory.hpp"
 #include "base/hash.hpp"
@@ -12,20 +14,19 @@ namespace {
 /// One side's Layout, which has the layers as its first dimension.
 class BoxLayout {
  public:
-  /// The block of each of the `members` is what `box` has in common with its own of `boxes`.
+  /// The block of each of the `members` is what `box` has in common with its own of `boxes`. Its
+  /// cells travel with the grid's dimensions in that `order`.
   BoxLayout(const StoredBox& stored, const GridBox& box, std::span<const GridBox> boxes,
-            std::span<const int> members) {
+            std::span<const int> members, const Indices& order) {
     const GridBox& held = stored.held();
     const Section whole = stored.section(held);
-    for (const auto& [extent, stride] : whole.dimensions) {
-      extents_.push_back(extent);
-      strides_.push_back(stride);
-    }
+    add(whole.dimensions[0]);
+    for (const std::int64_t d : order) add(whole.dimensions[1 + d]);
     for (const int member : members) {
       const GridBox block = intersection(box, boxes[member]);
       counts_.push_back(extents_[0]);
       offsets_.push_back(0);
-      for (int d = 0; d < block.count.size(); ++d) {
+      for (const std::int64_t d : order) {
         counts_.push_back(block.count[d]);
         offsets_.push_back(block.first[d] - held.first[d]);
       }
@@ -35,6 +36,11 @@ class BoxLayout {
   Layout layout() const { return {counts_, offsets_, extents_, strides_}; }
 
  private:
+  void add(const Section::Dimension& dimension) {
+    extents_.push_back(dimension.extent);
+    strides_.push_back(dimension.stride);
+  }
+
   std::vector<std::uint64_t> counts_;
   std::vector<std::uint64_t> offsets_;
   std::vector<std::uint64_t> extents_;
@@ -49,7 +55,38 @@ bool have_same_members(const Team& one, const Team& other) {
   return true;
 }
 
+/// Collective. That of the first member with a box, so that sources mostly send their cells in the
+/// order in which they lie.
+Indices common_order(const Decomposition& from, const Indices& own) {
+  const auto first = std::ranges::find_if(from.boxes(), &GridBox::cells) - from.boxes().begin();
+  std::vector<std::int64_t> order(own.begin(), own.end());
+  from.team().broadcast(order, static_cast<int>(first % from.team().size()));
+  return Indices(order);
+}
+
+/// Into how many parts the box divides, in the order of its memory, such that each has the same
+/// part of every block.
+std::int64_t count_slabs(const GridBox& box, const GridArray& array, const Indices& stored,
+                         const Indices& sent, std::span<const GridBox> targets) {
+  if (box.cells() == 0) return 1;
+  if (array.storage.layers > 1) return array.storage.layers;
+  const auto is_long = [&](std::int64_t d) { return box.count[d] > 1; };
+  const auto* slowest = std::ranges::find_if(stored, is_long);
+  if (slowest == stored.end() || *slowest != *std::ranges::find_if(sent, is_long)) return 1;
+  const auto is_cut_by = [&](const GridBox& target) {
+    return meet(box, target) && intersection(box, target).count[*slowest] != box.count[*slowest];
+  };
+  return std::ranges::any_of(targets, is_cut_by) ? 1 : box.count[*slowest];
+}
+
 }  // namespace
+
+struct TransposePlanner {
+  static Plan in_slabs(Plan plan, std::int64_t slabs) {
+    plan.count_in_slabs(std::in_range<int>(slabs) ? static_cast<int>(slabs) : 1);
+    return plan;
+  }
+};
 
 Plan plan_transpose(const Decomposition& from, const GridArray& source, const Decomposition& to,
                     const GridArray& destination) {
@@ -78,13 +115,16 @@ Plan plan_transpose(const Decomposition& from, const GridArray& source, const De
             {"the type or the layers of their arrays",
              sends || receives ? std::optional(hash_of_cells(model)) : std::nullopt}});
 
+  const Indices order = common_order(from, sent.order());
   const std::vector<int> members = linked_ranks(from.boxes(), to.boxes(), team.rank());
-  const BoxLayout send(sent, from.box(), to.boxes(), members);
-  const BoxLayout receive(received, to.box(), from.boxes(), members);
+  const BoxLayout send(sent, from.box(), to.boxes(), members, order);
+  const BoxLayout receive(received, to.box(), from.boxes(), members, order);
   constexpr std::uint64_t kTag = hash_text("transpose");
-  return team.subset(members, kTag)
-      .plan({Pattern::alltoallv, sent.bytes(), received.bytes(), 0, send.layout(), receive.layout(),
-             model.element_bytes, model.tag});
+  const Exchange exchange{Pattern::alltoallv, sent.bytes(),     received.bytes(),    0,
+                          send.layout(),      receive.layout(), model.element_bytes, model.tag};
+  return TransposePlanner::in_slabs(
+      team.subset(members, kTag).plan(exchange),
+      count_slabs(from.box(), source, sent.order(), order, to.boxes()));
 }
 
 }  // namespace landfall

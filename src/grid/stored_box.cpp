@@ -36,7 +36,7 @@ StoredBox::StoredBox(const GridBox& box, const GridArray& array, std::string_vie
       storage.margins_after.empty()
           ? before
           : for_each_dimension(storage.margins_after, dimensions, "margins_after");
-  const Indices order = order_of(storage, dimensions);
+  order_ = order_of(storage, dimensions);
   if (array.element_bytes == 0) throw Error(Code::invalid_argument, "`element_bytes` is 0");
   if (storage.layers < 1)
     throw Error(Code::invalid_argument, fmt::format("`layers` is {}", storage.layers));
@@ -44,7 +44,7 @@ StoredBox::StoredBox(const GridBox& box, const GridArray& array, std::string_vie
 
   std::int64_t bytes = product(1, array.element_bytes);
   for (int place = dimensions; place-- > 0;) {
-    const auto d = static_cast<int>(order[place]);
+    const auto d = static_cast<int>(order_[place]);
     held_.first[d] -= before[d];
     held_.count[d] += before[d] + after[d];
     strides_[d] = bytes;

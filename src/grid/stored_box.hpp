@@ -14,6 +14,8 @@ class StoredBox {
 
   /// None for an empty box.
   std::span<std::byte> bytes() const { return bytes_; }
+  /// The grid's dimensions, from the slowest in memory to the fastest.
+  const Indices& order() const { return order_; }
   /// The box with its margins, in the grid's indices.
   const GridBox& held() const { return held_; }
   /// Those of the held cells, layer by layer and in the order of the grid's dimensions.
@@ -22,6 +24,7 @@ class StoredBox {
  private:
   std::span<std::byte> bytes_;
   GridBox held_;
+  Indices order_;
   Indices strides_;  ///< In bytes.
   Section::Dimension layers_;
 };

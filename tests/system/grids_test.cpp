@@ -35,6 +35,48 @@ TEST(Grids, DrawnTransposesAgreeWithAPlainReference) {
   }
 }
 
+/// The rest of the source is rubbish until all ranks have had the time to send what is ready.
+TEST(Grids, DrawnTransposesSendOnlyWhatIsReadyInMemory) {
+  TestJob job;
+  for (int seed = 0; seed < kDraws; ++seed) {
+    SCOPED_TRACE(seed);
+    GridDice common(seed);
+    GridDice own(seed % 4 == 0 ? hash_of(seed, job.rank()) : ~seed);
+    const Indices shape = common.indices(3, 2, 9);
+    const auto cut = [&] {
+      Indices parts{1, 1, 1};
+      parts[static_cast<int>(common.between(0, 2))] = 0;
+      return Decomposition::even(job.world(), shape, parts);
+    };
+    const Decomposition from = cut();
+    const Decomposition to = cut();
+    const Indices none{0, 0, 0};
+    const std::int64_t layers = 1 + seed % 3 / 2;
+    ModelArray source(from.box(), own.storage(none, none, layers));
+    ModelArray destination(to.box(), own.storage(none, none, layers));
+    Plan plan = plan_transpose(from, source.array(), to, destination.array());
+    source.fill(from.box(), 1);
+    const auto done = static_cast<int>(own.between(1, 4));
+    std::vector<std::uint64_t*> late;
+    auto* element = reinterpret_cast<std::uint64_t*>(source.array().bytes.data());
+    for (std::int64_t early = layers * from.box().cells() * done / 5;
+         const std::uint64_t value : source.values()) {
+      if (value != ModelArray::kUntouched && --early < 0) *late.emplace_back(element) = ~value;
+      ++element;
+    }
+    plan.release();
+    job.world().barrier();
+    plan.ready(done, 5);
+    job.world().barrier();
+    for (std::uint64_t* value : late) *value = ~*value;
+    plan.start();
+    plan.wait();
+    EXPECT_EQ(destination.values(), destination.model(1, [&](const Indices& cell) {
+      return has_cell(to.box(), cell) ? cell : Indices();
+    }));
+  }
+}
+
 TEST(Grids, PencilsWaitOnlyForTheirRow) {
   TestJob job;
   const Indices shape{4, 9, 10};

@@ -141,6 +141,9 @@ TEST(Halos, EachStepMayHaveOtherArrays) {
   EXPECT_TRUE(fails(Code::invalid_argument,
                     "array 1 has 8 bytes, but the halo was made for one of 12",
                     [&] { halo.use(std::span(levels[0]).first(2)); }));
+  std::array<float, 3> reals{};
+  EXPECT_TRUE(fails(Code::invalid_argument, "holds f32, but the halo was made for i32",
+                    [&] { halo.use(reals); }));
   halo.release();
   EXPECT_TRUE(fails(Code::invalid_argument, "must keep its arrays", [&] { halo.use(levels[0]); }));
 }
@@ -170,9 +173,11 @@ TEST(Halos, WhatDoesNotFitIsRefused) {
 
 TEST(StrandedHalo, ANeighbourThatLeavesEndsTheJob) {
   Job job(bootstrap());
+  const Team team = job.world().split(job.rank() == 0 ? 0 : 1, 0).value();
   Line line(job.world(), 10);
-  EXPECT_TRUE(fails(Code::rank_aborted, "rank 0 on node 0 aborted: it is leaving the job", [&] {
+  EXPECT_TRUE(fails(Code::rank_aborted, "it is leaving the job, but rank 1 waits in a halo", [&] {
     if (job.rank() == 0) job.leave();
+    if (job.rank() != 1) team.barrier();
     while (true) line.halo.run();
   }));
 }

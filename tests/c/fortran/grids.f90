@@ -19,7 +19,8 @@ contains
     type(lf_halo) :: halo, single
     real(real64), allocatable, target :: global(:, :, :)
     integer, allocatable, target :: local(:, :)
-    integer, allocatable :: plain(:, :)
+    integer, allocatable :: plain(:, :), turned(:, :)
+    real(real32), allocatable :: reals(:, :)
     real(real32), pointer :: padded(:, :)
     integer :: first(2), last(2), n(2), seen(4), i, j, k, stat
 
@@ -57,6 +58,14 @@ contains
     call lf_plan_halo(grid, [lf_grid_array(local, first=[1, 1])], [2, 1], single, periodic=[.true., .false.])
     call lf_halo_run(single, plain(::2, :), stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "array 1 is not contiguous")
+    if (me /= 4) then
+      turned = transpose(plain)
+      call lf_halo_run(single, turned, stat)
+      call check_error(stat, LF_INVALID_ARGUMENT, "array 1 differs in its type, shape")
+      reals = real(plain)
+      call lf_halo_run(single, reals, stat)
+      call check_error(stat, LF_INVALID_ARGUMENT, "array 1 differs in its type, shape")
+    end if
     call lf_halo_run(single, plain)
     call check(all(plain == local), "another array of the same form")
 
