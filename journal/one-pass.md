@@ -25,10 +25,33 @@ So only datagrams under 4 KiB are copied, and only with AVX-512: [a copy apart f
 That entry also found our own CRC no faster than ISA-L's. Here a loop took 42 ns for 1,472 bytes against 63, and 221 for 8 KiB against 230.
 From cold memory the fused loop took twice as long as the checksum alone, so it reads 2 KiB ahead. That gained 2 to 5% for lanes at 8×16.
 
+## Receiving
+
+The check of a datagram is cheap: leaving it out gained 2 to 5%, which bounds what fusing it can save in the cache. The cost is in the stores.
+Once a receive area outgrows the core's own cache, `memcpy` waits for each line of a piece of 1,376 bytes. It does not for 8 KiB, which it moves by `rep movsb`.
+
+| Each by itself, %; with barriers, and running free | 1,500: 128 KiB | 512 KiB | 1 MiB | 9,000: 128 KiB | 1 MiB |
+|---|---|---|---|---|---|
+| The check fused with the landing, with no care for safety | +0.6 | | -6.0, -3.5 | -2.4 | +3.5, +6.3 |
+| The check fetches the datagram's place meanwhile | +1.1, +1.0 | -3.1, -5.0 | -5.8, -7.1 | +1.5, +1.4 | +0.7, +0.4 |
+| `rep movsb` for all sizes | +0.8 | | +4.9, +5.4 | -1.2 | -0.4, +1.8 |
+| Streaming stores for all areas | -0.3 | -7.8, -1.5 | -15.9, -9.7 | +0.3 | -1.0, +0.9 |
+| **A forward loop that fetches 4 KiB ahead** | -0.3, +0.3 | -5.4, -6.5 | -9.2, -9.6 | +0.6, +0.4 | +2.5, +3.9 |
+| That without AVX-512 | +1.4, +0.9 | -2.9, -2.5 | -8.0, -14.4 | | |
+
+The loop was kept, for pieces of 1 to 2 KiB. It gains lanes 7% at 2×2 with 1 MiB. Streaming gains as much there, but cost a free loop 4 to 8% at 256 KiB.
+Fusing would also store bytes before their header is known to be whole, so it would need a second checksum. It is [kept as a patch](patches/one-pass-trials.patch) on `4c3a0ec4`,
+with the other variants and the program that compares them.
+
+**A wrong guess.** `unseal` had 5% of a lane's samples, nearly all at two loads that straddle earlier stores. Without those loads no step was faster, and the samples moved to the next
+function: they stood for the previous datagram's stores.
+
+**Not built.** Pieces of 8,064 bytes would fill a train of jumbo frames to 64,512 bytes, not 62,048. That saves 4% of the sends, but only from 512 KiB on, and takes a tenth more datagrams.
+
 ## The fixed cost of a send and a read
 
 A small step is 8 sends of 7 to 8 µs, of which the kernel has nearly all. A read takes 2 µs and an empty one 0.7, where the sketch's take 1.2 and 0.4.
-All of the transport's own functions were 5% of the samples, half of that in idle passes, and none had over 0.5%.
+All of the transport's own functions were 5% of the samples, half of that in idle passes, and none had over 0.5%. A step allocates about 65 times, 22 of them in the transport, for under 2% in all.
 
 | 8 KiB, MTU 9,000; four runs | Change, % | |
 |---|---|---|

@@ -104,7 +104,36 @@ void stream_quarter_lines(std::byte* to, const std::byte* from, std::size_t byte
     _mm512_stream_si512(reinterpret_cast<__m512i*>(to + at), _mm512_loadu_si512(from + at));
 }
 
+[[gnu::target("avx512f")]] void copy_line(std::byte* to, const std::byte* from) {
+  _mm512_storeu_si512(to, _mm512_loadu_si512(from));
+}
+
+/// Fetches the place of the pieces to come. `bytes` are a line at least.
+[[gnu::target("avx512f,prfchw")]] void copy_and_look_ahead(std::byte* to, const std::byte* from,
+                                                           std::size_t bytes) {
+  constexpr std::size_t kAhead = 4 << 10;
+  copy_line(to, from);
+  for (std::size_t at = kCacheLine - reinterpret_cast<std::uintptr_t>(to) % kCacheLine;
+       at + kCacheLine <= bytes; at += kCacheLine) {
+    __builtin_prefetch(to + at + kAhead, 1);
+    copy_line(to + at, from + at);
+  }
+  copy_line(to + bytes - kCacheLine, from + bytes - kCacheLine);
+}
+
 }  // namespace
+
+void copy_piece(std::byte* destination, Bytes source, bool is_bulk) {
+  // memcpy waits for each line of a piece this short. See journal/one-pass.md.
+  const bool is_short = source.size() >= 1024 && source.size() <= 2048;
+  if (is_bulk) {
+    stream_copy(destination, source);
+  } else if (is_short && __builtin_cpu_supports("avx512f")) {
+    copy_and_look_ahead(destination, source.data(), source.size());
+  } else {
+    std::memcpy(destination, source.data(), source.size());
+  }
+}
 
 void stream_copy(std::byte* destination, Bytes source) {
   const std::size_t to_line = -reinterpret_cast<std::uintptr_t>(destination) % kCacheLine;
@@ -120,6 +149,10 @@ void stream_copy(std::byte* destination, Bytes source) {
 void finish_streaming() { _mm_sfence(); }
 
 #else
+
+void copy_piece(std::byte* destination, Bytes source, bool /*is_bulk*/) {
+  std::memcpy(destination, source.data(), source.size());
+}
 
 void stream_copy(std::byte* destination, Bytes source) { copy_once(destination, source); }
 

@@ -28,6 +28,21 @@ TEST(WordSafeCopy, IsAMemmoveAtEverySizeAndAlignment) {
   }
 }
 
+TEST(CopyPiece, IsAMemcpyAtEveryAlignment) {
+  std::vector<std::byte> source(2100);
+  for (std::size_t i = 0; i < source.size(); ++i) source[i] = static_cast<std::byte>(i % 251 + 1);
+  for (std::size_t size = 1000; size < source.size(); size += 7) {
+    for (std::size_t to = 0; to < kCacheLine; ++to) {
+      std::vector<std::byte> bytes(size + 2 * kCacheLine);
+      auto expected = bytes;
+      std::memcpy(&expected[to], source.data(), size);
+      copy_piece(&bytes[to], Bytes(source).first(size), size % 5 == 0);
+      finish_streaming();
+      ASSERT_TRUE(bytes == expected) << size << " bytes to " << to;
+    }
+  }
+}
+
 TEST(StreamCopy, IsAMemcpyAtEverySizeAndAlignment) {
   std::array<std::uint8_t, 256> source{};
   std::iota(source.begin(), source.end(), 1);
