@@ -30,7 +30,8 @@ Step::Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& 
 }
 
 void Step::mark_ready(Fraction ready, std::uint64_t mark) {
-  LANDFALL_ASSERT(state_ == State::released && ready_ < ready && ready.done < ready.all);
+  LANDFALL_ASSERT(state_ == State::released && !(ready < ready_) && ready.done < ready.all);
+  is_marked_ = true;
   ready_ = ready;
   ready_mark_ = mark;
 }

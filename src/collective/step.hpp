@@ -34,8 +34,8 @@ class Step {
   Step(const StepParts& parts, Neighbourhood& neighbours, const VoteHeader& vote,
        const Schedule* schedule, const std::vector<VoteMessage>& inbox);
 
-  /// While it is released: so much of each block, which is not all, may leave once all one-sided
-  /// operations up to `mark` have landed.
+  /// While it is released: the program has begun to give up the send area. So much of each block,
+  /// which is not all, may leave once all one-sided operations up to `mark` have landed.
   void mark_ready(Fraction ready, std::uint64_t mark);
   /// It enters once all one-sided operations up to `mark` have landed.
   void start(Bytes values, std::uint64_t mark, Time now);
@@ -81,7 +81,7 @@ class Step {
   /// Whether it has nothing to do until it is started, or more is ready.
   bool is_idle() const { return state_ == State::released && !lacks_pages() && !has_unsent_part(); }
   /// Whether the program has left it some of the send area.
-  bool holds_send() const { return state_ != State::released || ready_.done != 0; }
+  bool holds_send() const { return state_ != State::released || is_marked_; }
   bool knows_all_entered() const { return all_entered_; }
   Time deadline() const {
     return std::min(leader_ ? leader_->deadline() : kNever,
@@ -132,6 +132,7 @@ class Step {
   std::uint64_t faulted_in_ = 0;
   std::uint64_t staged_ = 0;
   std::uint64_t packed_ = 0;
+  bool is_marked_ = false;
   bool all_entered_ = false;
   bool agreed_ = true;
   bool has_stopped_ = false;
