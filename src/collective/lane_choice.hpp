@@ -28,7 +28,7 @@ class LaneChoice {
     const bool is_heavy = to_peer >= kLeastHeavy &&
                           to_peer * std::max(lanes_, kFewPeers) >= to_all &&
                           2 * to_peer * (whole_ + split_) > 3 * to_all;
-    return is_heavy ? local % lanes_ : lane(round, local);
+    return is_heavy && whole_ + split_ > kFewPeers ? (round + local) % lanes_ : lane(round, local);
   }
 
   /// A lane takes whole peers while all lanes can have one. The rest are cut up by `local` rank.

@@ -56,6 +56,14 @@ TEST(LaneChoice, SpreadsTheFewPeersOfASparseExchangeOverAllLanes) {
   }
 }
 
+TEST(LaneChoice, SpreadsAGatherFromOneRankOfEachNode) {
+  constexpr std::uint64_t kBytes = 1 << 20;
+  const LaneChoice choice(16, 63, 16);
+  std::set<int> lanes;
+  for (int round = 0; round < 16; ++round) lanes.insert(choice.lane(round, 5, kBytes, kBytes));
+  EXPECT_EQ(lanes.size(), 16U);
+}
+
 TEST(LaneChoice, DealsEvenAndSmallExchangesByRound) {
   constexpr std::uint64_t kBytes = 1 << 20;
   for (const int peers : {4, 5, 7, 14, 63}) {
