@@ -22,9 +22,9 @@ namespace landfall {
 namespace {
 
 /// A lane alternates reading and sending. The control thread reads all that has come before it
-/// decides anything.
-constexpr int kLaneReads = 2;
-constexpr int kControlReads = 4096;
+/// decides anything. Both count trains.
+constexpr int kLaneReads = 8;
+constexpr int kControlReads = 16384;
 /// It delays the engine's exit after a failure by this much.
 constexpr Duration kHaltedLaneSleep = std::chrono::milliseconds(10);
 
@@ -68,6 +68,7 @@ class Engine {
  private:
   void prepare() {
     segment_.config().survives_calls_by_pid = ProcessMemory::survives_calls_by_pid();
+    may_refer_ = PagePipe::is_safe();
     local_ranks_.admit(Fd(kListenerFd), segment_);
     settle_on_cores();
     prctl(PR_SET_TIMERSLACK, 1000);  // The default 50 µs would stretch every short timer.
@@ -134,7 +135,10 @@ class Engine {
     if (cards_[index] != nullptr)
       rings.emplace(*cards_[index], RingLayout(node.job), node.index, node.job.socket_bytes);
     Lane lane(node, index, uplink_, 0, rings ? &*rings : nullptr);
-    loop(index, kLaneReads).run(lane, home_of(index));
+    if (lanes_share_cores_) lane.share_core();
+    EngineLoop its_loop = loop(index, kLaneReads);
+    if (may_refer_) its_loop.allow_references();
+    its_loop.run(lane, home_of(index));
     UdpSocket& socket = *sockets_[index];
     while (node.status.ending.load() == NodeStatus::Ending::none && !stop.stop_requested()) {
       if (!wait_any_readable({socket.fd()}, clock_now() + kHaltedLaneSleep)) continue;
@@ -180,6 +184,7 @@ class Engine {
   Uplink uplink_;
   CpuOrder lane_cpus_{};
   bool lanes_share_cores_ = false;
+  bool may_refer_ = false;
   std::array<std::optional<UdpSocket>, kMaxLanes + 1> sockets_;
   SystemCards cards_;
   std::array<Fd, kMaxLanes + 1> rings_;

@@ -28,6 +28,8 @@ class EngineLoop {
         spins_(spins),
         most_reads_(most_reads) {}
 
+  void allow_references() { may_refer_ = true; }
+
   /// It looks at `lanes`, if any, before each pass.
   template <class Logic>
   void run(Logic& logic, const HomeCore& home, HeldLanes* lanes = nullptr) {
@@ -92,6 +94,8 @@ class EngineLoop {
   template <class Logic>
   bool pass(Logic& logic, Time now) {
     logic.begin(now);
+    if constexpr (requires { logic.lands_in_ordinary_memory(); })
+      socket_.take_long_trains_singly(!logic.lands_in_ordinary_memory());
     int reads = 0;
     do {
       const std::span datagrams = socket_.receive(now);
@@ -104,12 +108,15 @@ class EngineLoop {
         for (const auto& [bytes, waited] : datagrams)
           logic.receive(bytes, std::min(waited - into_pass, now - drained_at_));
       }
-    } while (socket_.may_have_more() && ++reads < most_reads_);
+    } while (socket_.may_have_more() && (reads += socket_.trains_read()) < most_reads_);
     if (!socket_.may_have_more()) drained_at_ = now;
     if constexpr (requires { logic.read_rings(); }) logic.read_rings();
     if constexpr (requires { logic.data_egress(); })
       logic.data_egress().fetch_into(socket_.rooms());
     const bool worked = logic.finish();
+    if constexpr (requires { logic.referred_buffers(); }) {
+      if (may_refer_) socket_.refer_to(logic.referred_buffers());
+    }
     if constexpr (requires { Logic::as_it_leaves; }) {
       send_singly<Logic>(logic.egress().pending());
     } else {
@@ -146,6 +153,7 @@ class EngineLoop {
   const Fd& doorbell_;
   ThreadStatus& status_;
   bool spins_;
+  bool may_refer_ = false;
   Spinner spinner_;
   int most_reads_;
   CoreWait core_wait_;

@@ -45,6 +45,15 @@ class Lane {
   /// fabric it cannot be known, since a wait in the peer's ring looks like one for the link.
   bool is_link_bound() const { return fabric_ == nullptr && udp_.is_link_bound(); }
 
+  /// A loss may bring a second copy, which could still be on its way when the step is over.
+  std::span<const Bytes> referred_buffers() const {
+    return udp_.is_lossy() ? std::span<const Bytes>() : orders_.referred_buffers();
+  }
+  /// Each landing there is a system call, which several trains should share.
+  bool lands_in_ordinary_memory() const { return orders_.lands_in_ordinary_memory(); }
+  /// Other threads will use this one's core while it waits.
+  void share_core() { udp_.share_core(); }
+
   Egress& egress() { return udp_.egress(); }
   /// That of its blocks, which is another if they take the rings.
   Egress& data_egress() { return data_.egress(); }

@@ -66,18 +66,27 @@ void OrderReader::carry_out(int local, const BlockOrder& order) {
   if (order.kind == Kind::open) {
     ReceiveArea& area = areas_[local].try_emplace(order.region, *this, local, order).first->second;
     transport_.open(order.region, local, order.targets, area);
+    ordinary_areas_ += order.is_ordinary ? 1 : 0;
   } else if (order.kind == Kind::entered) {
     if (lane_ == kTellersLane) teller_.on_entered(order.region, local, order.hull.offset);
   } else if (order.kind == Kind::voted) {
     if (lane_ == kTellersLane) teller_.on_voted(order.region);
   } else if (order.kind != Kind::write) {
-    report_landings();
-    transport_.close(order.region, local,
-                     order.kind == Kind::commit ? Closing::commit : Closing::cancel);
-    areas_[local].erase(order.region);
+    close(local, order);
   } else if ((order.lanes >> lane_ & 1) != 0) {
     write_blocks(local, order);
   }
+}
+
+void OrderReader::close(int local, const BlockOrder& order) {
+  report_landings();
+  transport_.close(order.region, local,
+                   order.kind == BlockOrder::Kind::commit ? Closing::commit : Closing::cancel);
+  ordinary_areas_ -= areas_[local].extract(order.region).mapped().is_ordinary() ? 1 : 0;
+  const auto found = std::ranges::find(referring_, std::pair(order.region, local));
+  if (found == referring_.end()) return;
+  referred_buffers_.erase(referred_buffers_.begin() + (found - referring_.begin()));
+  referring_.erase(found);
 }
 
 void OrderReader::write_blocks(int local, const BlockOrder& order) {
@@ -89,6 +98,11 @@ void OrderReader::write_blocks(int local, const BlockOrder& order) {
           : rank.at(order.hull);
   const std::span list(reinterpret_cast<const ListedBlock*>(rank.at(order.list).data()),
                        order.list.bytes / sizeof(ListedBlock));
+  if (order.is_by_reference &&
+      std::ranges::count(referring_, std::pair(order.region, local)) == 0) {
+    referring_.emplace_back(order.region, local);
+    referred_buffers_.push_back(hull);
+  }
   for (const ListedBlock& block : list) {
     if (block.lane != lane_) continue;
     const auto [offset, bytes] = order.part.of(block.extent.bytes);

@@ -23,6 +23,9 @@ class OrderReader {
   /// True if there were any. Nothing that is yet to be sent may point to a rank's blocks.
   bool carry_out_orders();
   void report_landings();
+  /// The send buffers of open steps that are to leave by reference.
+  std::span<const Bytes> referred_buffers() const { return referred_buffers_; }
+  bool lands_in_ordinary_memory() const { return ordinary_areas_ != 0; }
 
  private:
   class ReceiveArea final : public Region {
@@ -31,6 +34,7 @@ class OrderReader {
 
     bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
     void report();
+    bool is_ordinary() const { return order_.is_ordinary; }
 
    private:
     OrderReader& reader_;
@@ -43,6 +47,7 @@ class OrderReader {
   };
 
   void carry_out(int local, const BlockOrder& order);
+  void close(int local, const BlockOrder& order);
   void write_blocks(int local, const BlockOrder& order);
   void wake(const LocalRank& rank) const;
 
@@ -53,6 +58,9 @@ class OrderReader {
   Teller& teller_;
   std::vector<std::unordered_map<RegionId, ReceiveArea>> areas_;  ///< By local rank.
   std::vector<ReceiveArea*> written_;
+  int ordinary_areas_ = 0;
+  std::vector<Bytes> referred_buffers_;
+  std::vector<std::pair<RegionId, int>> referring_;  ///< The step and the local rank of each.
 };
 
 }  // namespace landfall

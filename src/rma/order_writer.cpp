@@ -3,7 +3,11 @@
 namespace landfall {
 
 OrderWriter::Serial OrderWriter::post(const BlockOrder& order) {
-  backlog_.push(order);
+  BlockOrder chosen = order;
+  using Kind = BlockOrder::Kind;
+  if (order.kind == Kind::write) chosen.is_by_reference = trials_.on_write(order);
+  if (order.kind == Kind::commit || order.kind == Kind::cancel) trials_.on_close(order);
+  backlog_.push(chosen);
   const Serial serial = written_ + backlog_.size();
   write_backlog();
   return serial;
@@ -23,7 +27,8 @@ bool OrderWriter::write_backlog() {
   return true;
 }
 
-void OrderWriter::flush() {
+void OrderWriter::flush(Time now) {
+  trials_.date(now);
   if (!write_backlog()) {
     await_lanes();
     write_backlog();

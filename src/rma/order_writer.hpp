@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/queue.hpp"
+#include "rma/sending_trials.hpp"
 #include "shm/node.hpp"
 
 namespace landfall {
@@ -17,7 +18,7 @@ class OrderWriter {
 
   Serial post(const BlockOrder& order);
   /// Writes what the ring had no room for, and wakes the lanes for all that is new.
-  void flush();
+  void flush(Time now);
   bool has_backlog() const { return !backlog_.empty(); }
 
   /// Whether no lane will touch the step's buffers again, after its `order` to commit or cancel.
@@ -32,6 +33,7 @@ class OrderWriter {
   const Node& node_;
   BlockOrderRing& ring_;
   Queue<BlockOrder> backlog_;
+  SendingTrials trials_;
   Serial written_ = 0;
   Serial known_read_ = 0;
   Serial woken_for_ = 0;

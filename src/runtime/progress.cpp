@@ -89,7 +89,7 @@ bool Progress::advance() {
   finish_streaming();
   if (now_ >= next_tending_) tend();
   const bool worked = steps_.advance(now_);
-  orders_.flush();
+  orders_.flush(now_);
   return endpoint_.finish() || worked;
 }
 

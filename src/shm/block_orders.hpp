@@ -37,6 +37,7 @@ struct alignas(kCacheLine) BlockOrder {
   // To write.
   std::uint16_t lanes =
       0;  ///< A bit for each that has blocks. The list may not outlast the others.
+  bool is_by_reference = false;  ///< The kernel is to copy as little of the blocks as it can.
   std::uint32_t source = 0;
   Extent list;
   BlockPart part;  ///< Of each listed block.

@@ -1,12 +1,12 @@
 #include "shm/process_memory.hpp"
 
 #include <fcntl.h>
-#include <sys/prctl.h>
 #include <sys/uio.h>
-#include <sys/wait.h>
 
 #include <array>
 #include <atomic>
+
+#include "base/seccomp.hpp"
 
 namespace landfall {
 namespace {
@@ -72,16 +72,10 @@ std::optional<std::size_t> copy_by_pid(pid_t pid, ProcessMemory::Stretches stret
 Fd ProcessMemory::open_own() { return Fd(open("/proc/thread-self/mem", O_RDWR | O_CLOEXEC)); }
 
 bool ProcessMemory::survives_calls_by_pid() {
-  if (prctl(PR_GET_SECCOMP) == 0) return true;
-  const pid_t child = fork();
-  if (child == 0) {
-    prctl(PR_SET_DUMPABLE, 0);  // It leaves no core.
+  return survives([] {
     process_vm_readv(getpid(), nullptr, 0, nullptr, 0, 0);
     process_vm_writev(getpid(), nullptr, 0, nullptr, 0, 0);
-    _exit(0);
-  }
-  int status = 0;
-  return child > 0 && TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) == child && status == 0;
+  });
 }
 
 std::optional<ProcessMemory::Fault> ProcessMemory::read(std::uint64_t address,

@@ -59,6 +59,29 @@ TEST_F(Endpoints, ALateRankHoldsUpOnlyItsOwnBlocks) {
   EXPECT_EQ(landed(1, 0), 1 << 20);
 }
 
+TEST_F(Endpoints, ALaneThatSharesItsCoreServesOnePeerAfterTheOther) {
+  udp(0).share_core();
+  for (const int node : {0, 1, 2}) open(node);
+  for (const int node : {1, 2}) write(node, 4 << 20);
+  while (landed(1) < 3 << 20) {
+    ASSERT_EQ(landed(2), 0);
+    for (const int node : {0, 1, 2}) pass(node);
+  }
+  run_for(milliseconds(50));
+  EXPECT_EQ(landed(1) + landed(2), 8 << 20);
+}
+
+TEST_F(Endpoints, ALaneThatSharesItsCoreWaitsForNoLateNode) {
+  udp(0).share_core();
+  for (const int node : {0, 2}) open(node);
+  for (const int node : {1, 2}) write(node, 4 << 20);
+  run_for(milliseconds(1));
+  EXPECT_EQ(landed(2), 4 << 20);
+  open(1);
+  run_for(milliseconds(50));
+  EXPECT_EQ(landed(1), 4 << 20);
+}
+
 TEST_F(Endpoints, APutWaitsForNoOtherPeerThoughThatOneStopsAmidItsBlocks) {
   for (const int node : {0, 1}) open(node);
   write(1, data_.size());

@@ -15,7 +15,7 @@ class Orders : public testing::Test {
     order.region = region;
     order.targets = 2;
     const OrderWriter::Serial serial = writer_.post(order);
-    writer_.flush();
+    writer_.flush(fake_.now);
     return serial;
   }
   /// Lanes run only when they have been woken.
@@ -97,7 +97,7 @@ TEST_F(Orders, MoreThanTheRingHoldsWaitTheirTurn) {
     for (RegionId region = 1; region <= kSteps; ++region) last = post(kind, region);
     EXPECT_FALSE(writer_.is_closed(last, kind));
     while (run_woken_lanes()) {
-      if (std::exchange(fake_.rank_wakeups, 0) != 0) writer_.flush();
+      if (std::exchange(fake_.rank_wakeups, 0) != 0) writer_.flush(fake_.now);
     }
     EXPECT_EQ(ring_.written.load(), last);
     EXPECT_TRUE(writer_.is_closed(last, kind));

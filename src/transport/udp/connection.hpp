@@ -51,6 +51,7 @@ struct SocketState {
 
   Time now = {};
   Duration usual_round_trip = {};
+  bool shares_core = false;
   AccessTable accesses = {};
   std::uint64_t block_backlog = 0;   ///< The cost of all blocks that have yet to leave.
   std::uint64_t one_sided_out = 0;   ///< The cost of such pieces that are unacknowledged.

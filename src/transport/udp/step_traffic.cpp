@@ -136,7 +136,12 @@ void StepTraffic::advance() {
 
 /// A few peers at a time get full trains, and their receivers' credit is not spread over all.
 void StepTraffic::admit() {
-  const std::uint64_t most = std::max(socket_.link.window.size(), kFewestPeersAtOnce * kPeerFlight);
+  // Where cores are the limit, more would only lie in the peers' sockets until it has left the
+  // cache.
+  const bool lacks_cores = socket_.shares_core && !socket_.link.window.is_link_bound();
+  const std::uint64_t most =
+      lacks_cores ? kPeerFlight
+                  : std::max(socket_.link.window.size(), kFewestPeersAtOnce * kPeerFlight);
   std::uint64_t taken = 0;
   for (Pair* pair : order_) {
     BlockQueue& queue = pair->queue;

@@ -70,6 +70,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool is_lossy() const { return socket_.is_lossy(); }
   bool is_link_bound() const { return socket_.link.window.is_link_bound(); }
   std::size_t open_regions() const { return open_regions_; }
+  /// Other threads will use its core while it waits for a peer.
+  void share_core() { socket_.shares_core = true; }
   /// `node` is the peer here. A wait only for messages that are spent does not count.
   Unanswered longest_wait() const;
   /// Tells the control thread of peers that have long been silent, and of overdue votes.

@@ -14,6 +14,8 @@ namespace {
 
 /// Few enough that they stay in the core's own cache.
 constexpr std::size_t kInlets = 4;
+/// Copying one takes several times as long as a system call.
+constexpr std::size_t kLongTrain = 16 << 10;
 /// So much is checksummed before the kernel copies it. With four trains at a time, the first had
 /// left the cache, and the copy took twice as long.
 constexpr std::size_t kBytesPerSend = 32 << 10;
@@ -234,10 +236,17 @@ void UdpSocket::send_trains(Route route) {
   for (std::size_t done = 0; done < messages_.size();) {
     // The flag holds for all the messages of a call.
     const bool confirms = trains_[done].confirms;
+    const int flags = MSG_DONTWAIT | (confirms ? MSG_CONFIRM : 0);
+    const PagePipe::Outcome outcome = pipe_.send(source, messages_[done].msg_hdr, flags);
+    if (outcome == PagePipe::Outcome::sent) {
+      ++done;
+      continue;
+    }
+    if (outcome == PagePipe::Outcome::failed) read_icmp_errors(source);
+    const std::size_t most = pipe_.has_buffers() ? 1 : trains_.size() - done;
     std::size_t count = 1;
-    while (done + count < trains_.size() && trains_[done + count].confirms == confirms) ++count;
-    const int sent =
-        sendmmsg(source, &messages_[done], count, MSG_DONTWAIT | (confirms ? MSG_CONFIRM : 0));
+    while (count < most && trains_[done + count].confirms == confirms) ++count;
+    const int sent = sendmmsg(source, &messages_[done], count, flags);
     const int error = errno;
     if (sent > 0) done += sent;
     // The ICMP error for an earlier datagram fails this one, though it may go to another peer.
@@ -320,20 +329,20 @@ bool UdpSocket::on_misfit(const Train& train, int error, Time now) {
   return true;
 }
 
-std::size_t UdpSocket::read_trains() {
-  for (std::size_t i = 0; i < kInlets; ++i) {
+std::size_t UdpSocket::read_trains(std::size_t most) {
+  for (std::size_t i = 0; i < most; ++i) {
     Inlet& inlet = inlets_[i];
     inlet.part = {rooms_[i].bytes.data(), rooms_[i].bytes.size()};
     arrivals_[i].msg_hdr = {nullptr, 0, &inlet.part, 1, inlet.control.data(), inlet.control.size(),
                             0};
   }
   std::size_t count = 0;
-  for (int left = ports_.rails(); left > 0 && count < kInlets; --left) {
+  for (int left = ports_.rails(); left > 0 && count < most; --left) {
     const int source = ports_.listening(next_rail_);
     next_rail_ = (next_rail_ + 1) % ports_.rails();
     int more = 0;
     do {
-      more = recvmmsg(source, &arrivals_[count], kInlets - count, MSG_DONTWAIT, nullptr);
+      more = recvmmsg(source, &arrivals_[count], most - count, MSG_DONTWAIT, nullptr);
     } while (more < 0 && errno != EAGAIN && read_icmp_errors(source));
     count += std::max(more, 0);
   }
@@ -341,8 +350,11 @@ std::size_t UdpSocket::read_trains() {
 }
 
 std::span<const UdpSocket::Received> UdpSocket::receive(Time pass_began) {
-  const std::size_t count = read_trains();
-  may_have_more_ = count == kInlets;
+  const std::size_t most = takes_singly_ && had_long_train_ ? 1 : kInlets;
+  const std::size_t count = read_trains(most);
+  trains_read_ = static_cast<int>(count);
+  may_have_more_ = count == most;
+  if (count != 0) had_long_train_ = arrivals_[count - 1].msg_len > kLongTrain;
   counts_.reads.add();
   if (!may_have_more_) counts_.drains.add();
   received_.clear();

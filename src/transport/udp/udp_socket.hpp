@@ -8,6 +8,7 @@
 
 #include "transport/udp/arrival_clock.hpp"
 #include "transport/udp/egress.hpp"
+#include "transport/udp/page_pipe.hpp"
 #include "transport/udp/source_ports.hpp"
 
 namespace landfall {
@@ -42,6 +43,8 @@ class UdpSocket {
   /// What the kernel refuses is lost, as on any network, and the protocol sends it again. The
   /// error is noted on its Link.
   void send(std::span<const Outgoing> datagrams);
+  /// Until the next call, payloads that lie in `buffers` may leave by reference. See PagePipe.
+  void refer_to(std::span<const Bytes> buffers) { pipe_.refer_to(buffers); }
   /// Parts of what the last send() was given.
   std::span<const Refused> refused() const { return refused_; }
   /// What has arrived, without waiting. Valid until the next call.
@@ -50,6 +53,11 @@ class UdpSocket {
   /// is too early, and all later trains would seem queued. So with several rails, waits are counted
   /// up to when the `pass_began`, and may be negative.
   std::span<const Received> receive(Time pass_began = {});
+  /// While this is set, a long train makes the next receive() take only one. Each is then served
+  /// from the same room, which stays in the core's own cache.
+  void take_long_trains_singly(bool singly) { takes_singly_ = singly; }
+  /// By the last receive().
+  int trains_read() const { return trains_read_; }
   /// Whether the last receive() may have left more in the socket.
   bool may_have_more() const { return may_have_more_; }
   /// Where receive() puts trains. They are still in the core's cache once those have been served,
@@ -79,7 +87,7 @@ class UdpSocket {
             Counts& counts);
 
   /// Fills `arrivals_` from the rails in turn, and returns how many.
-  std::size_t read_trains();
+  std::size_t read_trains(std::size_t most);
   void send_now(std::span<const Outgoing> datagrams);
   void forget_trains();
   void add_parts(const Outgoing& datagram, std::size_t padding);
@@ -103,9 +111,13 @@ class UdpSocket {
   Counts& counts_;
   ArrivalClock clock_;
   int next_rail_ = 0;  ///< To read.
+  int trains_read_ = 0;
   bool may_have_more_ = false;
+  bool takes_singly_ = false;
+  bool had_long_train_ = false;
   std::size_t longest_train_ = kTrainDatagrams;
 
+  PagePipe pipe_;
   std::vector<Train> trains_;
   std::vector<Header> headers_;  ///< Sealed.
   std::vector<iovec> parts_;
