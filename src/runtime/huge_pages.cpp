@@ -17,6 +17,8 @@ constexpr std::uint64_t kLargestPage = 2 << 20;
 constexpr int kTimePerMoveTime = 32;
 /// They may take this long at once, so that quick ones need few steps.
 constexpr Duration kLongestBurst = std::chrono::milliseconds(10);
+/// Nobody knows before the first move that it will be quicker.
+constexpr Duration kSlowMove = std::chrono::milliseconds(100);
 
 /// MADV_COLLAPSE itself ignores an administrator's `never`.
 std::uint64_t allowed_page_bytes() {
@@ -33,9 +35,17 @@ std::uint64_t allowed_page_bytes() {
 HugePages::HugePages(std::function<Time()> clock)
     : clock_(std::move(clock)), page_bytes_(allowed_page_bytes()) {}
 
+void HugePages::share_core(int ranks, double turn) {
+  sharers_ = ranks;
+  first_wait_ =
+      std::chrono::duration_cast<Duration>(turn * (ranks - 1) * kTimePerMoveTime * kSlowMove);
+}
+
 void HugePages::on_lent(const Extent& addresses) {
   if (addresses.bytes < kLeastLoan) return;
   const std::scoped_lock lock(mutex_);
+  if (first_loans_.empty())
+    next_move_at_ = first_wait_ == Duration{} ? Time{} : clock_() + first_wait_;
   const std::uint64_t end = addresses.offset + addresses.bytes;
   for (std::uint64_t at = addresses.offset; at < end && page_bytes_ != 0;) {
     const Extent page{at - at % page_bytes_, page_bytes_};
@@ -55,7 +65,7 @@ void HugePages::collapse(const Extent& page) {
   if (madvise(reinterpret_cast<void*>(page.offset), page.bytes, kCollapse) != 0 && errno == ENOMEM)
     page_bytes_ = 0;
   next_move_at_ = std::max(next_move_at_, began - kTimePerMoveTime * kLongestBurst) +
-                  kTimePerMoveTime * (clock_() - began);
+                  kTimePerMoveTime * sharers_ * (clock_() - began);
 }
 
 }  // namespace landfall

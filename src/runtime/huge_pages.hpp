@@ -23,6 +23,9 @@ class HugePages {
 
   explicit HugePages(std::function<Time()> clock = clock_now);
 
+  /// So many `ranks` run on one core, and share the time for moves. This one's `turn` to begin is
+  /// from 0 to 1.
+  void share_core(int ranks, double turn);
   void on_lent(const Extent& addresses);
 
  private:
@@ -32,6 +35,8 @@ class HugePages {
 
   std::function<Time()> clock_;
   std::mutex mutex_;
+  int sharers_ = 1;
+  Duration first_wait_{};  ///< From the first loan on.
   Time next_move_at_;
   std::uint64_t page_bytes_;  ///< 0 if the machine gives none.
   /// By page: where the first loan in it began, or kTried.

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/hash.hpp"
 #include "base/scope_exit.hpp"
 #include "base/valgrind.hpp"
 #include "runtime/heap_size.hpp"
-#include "runtime/ordinary_pages.hpp"
 #include "settings/memory.hpp"
 #include "shm/segment.hpp"
 
@@ -127,6 +127,7 @@ void Memory::open_to_node(const Segment& segment) {
   RankQueues& queues = segment.queues(local_);
   if (segment.config().survives_calls_by_pid) queues.gate = gate_.emplace().key();
   queues.pid = getpid();
+  huge_pages_.share_core(segment.config().job.crowding, Random(queues.pid).fraction());
   queues.is_out_of_reach = queues.gate.address == 0 || process_memory_error_ != 0;
   reader_thread_ = std::make_unique<ReaderThread>(segment.status().halt);
   copy_thread_.emplace(loans(), queues.copy_request, segment.status().halt);
@@ -167,7 +168,7 @@ bool Memory::is_mapped(const Extent& addresses) const {
 }
 
 void Memory::fault_in(const Extent& addresses, Use use) const {
-  fault_in_pages(addresses, use);
+  touched_pages_.fault_in(addresses, use);
   huge_pages_.on_lent(addresses);
 }
 

@@ -10,6 +10,7 @@
 #include "runtime/backing.hpp"
 #include "runtime/copy_thread.hpp"
 #include "runtime/huge_pages.hpp"
+#include "runtime/ordinary_pages.hpp"
 #include "runtime/shared_pages.hpp"
 #include "shm/exposed_memory.hpp"
 #include "shm/gate.hpp"
@@ -141,6 +142,7 @@ class Memory final : public NodeMemory {
   LazyMapping private_mapping_;
   std::deque<Neighbour> neighbours_;
   const Segment* segment_ = nullptr;
+  mutable TouchedPages touched_pages_;
   mutable HugePages huge_pages_;
   SharedPages shared_pages_;
   std::optional<Gate> gate_;

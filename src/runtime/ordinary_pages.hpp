@@ -1,5 +1,8 @@
 #pragma once
 
+#include <mutex>
+#include <set>
+
 #include "shm/node_memory.hpp"
 
 namespace landfall {
@@ -21,5 +24,19 @@ bool is_plain_memory(const Extent& addresses, Use use);
 /// Takes the page faults of that use in the calling thread, and changes no byte. A bad address
 /// raises SIGSEGV here, as the program's own access would.
 void fault_in_pages(const Extent& addresses, Use use);
+
+/// The same for buffers that are used again and again. Touching all their pages took up to a sixth
+/// of a step. So it then touches a few, and goes on only if one of those was missing. A page that
+/// it overlooks is fetched by whoever copies it. Any thread may call.
+class TouchedPages {
+ public:
+  void fault_in(const Extent& addresses, Use use);
+
+ private:
+  bool is_repeat(const Extent& addresses, Use use);
+
+  std::mutex mutex_;
+  std::set<std::tuple<std::uint64_t, std::uint64_t, Use>> touched_;
+};
 
 }  // namespace landfall

@@ -82,6 +82,27 @@ TEST_F(HugePagesTest, SlowMovesAreSpreadOverLaterLoans) {
   EXPECT_EQ(bytes_of("AnonHugePages"), 2 * kPage);
 }
 
+TEST_F(HugePagesTest, RanksOnOneCoreTakeTurnsAndShareTheTime) {
+  pages_.share_core(11, 0.5);
+  tick_ = std::chrono::milliseconds(100);
+  fill();
+  for (const auto& [seconds, pages] : {std::pair(0, 0), {14, 0}, {3, 1}, {30, 1}, {6, 2}}) {
+    now_ += std::chrono::seconds(seconds);
+    lend(bytes_);
+    EXPECT_EQ(bytes_of("AnonHugePages"), pages * kPage) << seconds;
+  }
+}
+
+TEST_F(HugePagesTest, ARepeatedLoanIsTouchedWholeIfItHasLostItsPages) {
+  ASSERT_EQ(madvise(bytes_.data(), kBytes, MADV_NOHUGEPAGE), 0);
+  TouchedPages touched;
+  for (int loan = 0; loan < 2; ++loan) {
+    ASSERT_EQ(madvise(bytes_.data(), kBytes, MADV_DONTNEED), 0);
+    touched.fault_in(extent_of(bytes_), Use::write);
+    EXPECT_EQ(bytes_of("Anonymous"), kBytes);
+  }
+}
+
 TEST_F(HugePagesTest, SmallLoansAndTwoPartsOfOneMoveNothing) {
   fill();
   lend(bytes_.first(kPage / 4));
