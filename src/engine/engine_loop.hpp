@@ -64,8 +64,8 @@ class EngineLoop {
         const Time deadline = std::min(logic.deadline(), now + kLongestSleep);
         status_.ran_at.store(deadline, std::memory_order_relaxed);
         if constexpr (requires { logic.nap(); }) {
-          if (logic.nap() != Duration{})
-            wait_readable(doorbell_, std::min(deadline, now + logic.nap()));
+          if (const Duration nap = logic.nap(); nap != Duration{})
+            wait_readable(doorbell_, std::min(deadline, now + nap));
         }
         // Waking 16 lanes three times a second takes up to half a percent of a core.
         is_idle = is_idle && lanes == nullptr && logic.deadline() > deadline;

@@ -9,6 +9,10 @@ constexpr std::size_t kCopyBytesPerPass = 64 << 10;
 constexpr std::size_t kCopyBytesPerBusyPass = 8 << 10;
 /// No longer, since a lane that yields to a computing rank loses a whole time slice.
 constexpr Duration kEntryTime = std::chrono::microseconds(1500);
+/// A nap brings about a sixteenth of what is on its way, so it then hardly delays the last block.
+constexpr std::uint64_t kLeastAwaitedToNap = 1 << 20;
+/// If no block has come for so many naps, the next arrival is as likely a vote or a put.
+constexpr int kMostIdleNaps = 16;
 
 }  // namespace
 
@@ -101,6 +105,13 @@ Time Lane::deadline() const {
   return fabric_ == nullptr ? deadline : std::min(deadline, fabric_->deadline());
 }
 
+Duration Lane::nap() const {
+  const Duration nap = udp_.longest_nap();
+  const bool is_amid_step = nap != Duration{} && now_ < landed_at_ + kMostIdleNaps * nap &&
+                            orders_.awaits_at_least(kLeastAwaitedToNap);
+  return is_amid_step ? nap : Duration{};
+}
+
 Unanswered Lane::longest_wait() const {
   Unanswered longest = udp_.longest_wait();
   if (fabric_ != nullptr) longest.keep_longer(fabric_->longest_wait(now_));
@@ -108,7 +119,7 @@ Unanswered Lane::longest_wait() const {
 }
 
 void Lane::report() {
-  orders_.report_landings();
+  if (orders_.report_landings()) landed_at_ = now_;
   landing_.wake_watchers();
   origin_.report_completions();
 }

@@ -43,7 +43,12 @@ class Lane {
   bool takes_turns() const { return node_.status.turns.are_taken(now_); }
   /// Spinning then gains nothing, and takes cores from a network that runs in software. On a
   /// fabric it cannot be known, since a wait in the peer's ring looks like one for the link.
-  bool is_link_bound() const { return fabric_ == nullptr && udp_.is_link_bound(); }
+  bool is_link_bound() const {
+    return fabric_ == nullptr && (udp_.is_link_bound() || nap() != Duration{});
+  }
+  /// For how long it should sleep before a datagram may wake it. Blocks that trickle in from a slow
+  /// network would each cost a wake-up, and those take the cores that such a network runs on.
+  Duration nap() const;
 
   /// A loss may bring a second copy, which could still be on its way when the step is over.
   std::span<const Bytes> referred_buffers() const {
@@ -81,6 +86,7 @@ class Lane {
   Time now_;
   Time next_showing_;
   Time entering_until_;
+  Time landed_at_;  ///< The latest block.
   bool has_orders_ = false;
   bool resends_ = false;
   bool halted_ = false;

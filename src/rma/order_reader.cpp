@@ -1,5 +1,7 @@
 #include "rma/order_reader.hpp"
 
+#include <ranges>
+
 #include "base/copy.hpp"
 
 namespace landfall {
@@ -39,11 +41,29 @@ void OrderReader::ReceiveArea::report() {
   if (landed_->fetch_add(bytes) + bytes >= order_.bytes) reader_.wake(reader_.node_.ranks[local_]);
 }
 
-void OrderReader::report_landings() {
-  if (written_.empty()) return;
+std::uint64_t OrderReader::ReceiveArea::awaited() const {
+  if (order_.bytes == 0) return 0;
+  return order_.bytes - std::min(order_.bytes, landed_->load(std::memory_order_relaxed));
+}
+
+bool OrderReader::awaits_at_least(std::uint64_t bytes) const {
+  // A rank may have thousands of small steps open.
+  constexpr std::size_t kMostAreas = 16;
+  std::uint64_t awaited = 0;
+  for (const auto& of_rank : areas_) {
+    for (const auto& [region, area] : of_rank | std::views::take(kMostAreas))
+      awaited += area.awaited();
+    if (awaited >= bytes) return true;
+  }
+  return false;
+}
+
+bool OrderReader::report_landings() {
+  if (written_.empty()) return false;
   finish_streaming();
   for (ReceiveArea* area : written_) area->report();
   written_.clear();
+  return true;
 }
 
 bool OrderReader::carry_out_orders() {

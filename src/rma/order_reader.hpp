@@ -22,7 +22,10 @@ class OrderReader {
 
   /// True if there were any. Nothing that is yet to be sent may point to a rank's blocks.
   bool carry_out_orders();
-  void report_landings();
+  /// Likewise.
+  bool report_landings();
+  /// Whether so many bytes have yet to land in the open areas, through any lane.
+  bool awaits_at_least(std::uint64_t bytes) const;
   /// The send buffers of open steps that are to leave by reference.
   std::span<const Bytes> referred_buffers() const { return referred_buffers_; }
   bool lands_in_ordinary_memory() const { return ordinary_areas_ != 0; }
@@ -34,6 +37,7 @@ class OrderReader {
 
     bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
     void report();
+    std::uint64_t awaited() const;
     bool is_ordinary() const { return order_.is_ordinary; }
 
    private:

@@ -82,6 +82,22 @@ TEST_F(Endpoints, ALaneThatSharesItsCoreWaitsForNoLateNode) {
   EXPECT_EQ(landed(1), 4 << 20);
 }
 
+TEST_F(Endpoints, ArrivalsMayGatherOnlyWhereTheNetworkIsSlow) {
+  ends_[2].delay = milliseconds(8);
+  for (RegionId step = 1; step <= 8; ++step) {
+    for (const std::uint16_t node : {0, 1, 2}) open(node, step);
+    for (const std::uint16_t node : {1, 2}) {
+      write(node, 1 << 20, step);
+      udp(node).write(step, {0, 0, 0, Bytes(data_).first(1 << 20)});
+    }
+    // A pass that is late for a datagram would take that for its way.
+    for (const Time end = now_ + milliseconds(100); now_ < end;) run();
+  }
+  EXPECT_EQ(udp(1).longest_nap(), Duration{});
+  EXPECT_GT(udp(2).longest_nap(), std::chrono::microseconds(400));
+  EXPECT_LT(udp(2).longest_nap(), milliseconds(1));
+}
+
 TEST_F(Endpoints, APutWaitsForNoOtherPeerThoughThatOneStopsAmidItsBlocks) {
   for (const int node : {0, 1}) open(node);
   write(1, data_.size());

@@ -66,6 +66,7 @@ std::uint32_t Path::way_out_in(const Header& header) {
 void Path::time_queue(const Header& header, Duration in_network) {
   const std::uint32_t way_out = way_out_in(header);
   least_in_network_ = std::min(least_in_network_, in_network);
+  in_network_ += (in_network - in_network_) / 8;
   // The clocks drift apart, but the way out cannot have grown by more than the round trip has.
   queueing_ =
       std::clamp<Duration>(microseconds(static_cast<std::int32_t>(way_out - least_way_out_)), {},

@@ -47,6 +47,8 @@ class Path {
   /// How long the datagram that was last timed waited on its way to the peer's socket. A node's
   /// incoming queue delays its acknowledgments too, and sending less would not shorten that.
   Duration queueing() const { return queueing_; }
+  /// The usual round trip without the waits in both sockets.
+  Duration in_network() const { return in_network_; }
   /// Whether a round trip is mostly distance, and not waiting for links or cores.
   bool is_distance() const { return round_trip_ / 2 < least_in_network_; }
 
@@ -80,6 +82,7 @@ class Path {
   Duration least_in_network_ = Duration::max();  ///< Without the waits in both sockets.
   std::uint32_t least_way_out_ = 0;              ///< In microseconds, plus the clocks' offset.
   Duration queueing_{};
+  Duration in_network_{};
   Duration reorder_allowance_ = std::chrono::milliseconds(1);
   Time newest_echo_;
   Time newest_full_echo_;

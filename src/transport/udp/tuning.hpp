@@ -38,6 +38,14 @@ inline constexpr Duration kLossMemory = std::chrono::seconds(1);
 /// Timers this close share one look at all connections.
 inline constexpr Duration kTimerGrain = std::chrono::microseconds(100);
 
+// Napping. Between 64 machines on tunnelled links it saved two fifths of a step: see
+// journal/where-the-time-goes.md.
+/// Where datagrams spend so long on their way there and back, a lane lets arrivals gather,
+inline constexpr Duration kLeastWayToNap = std::chrono::microseconds(1500);
+/// for this part of a round trip, and no longer than this.
+inline constexpr int kNapsPerRoundTrip = 16;
+inline constexpr Duration kLongestNap = std::chrono::milliseconds(2);
+
 // Routes.
 /// Ranks race their flows only on a node with so few of them.
 inline constexpr std::size_t kMostRacingRanks = 2;

@@ -335,9 +335,26 @@ void UdpEndpoint::review_inflow() {
     const Duration usual = sum / std::max(paths, 1);
     in_transit_ = transit_.estimate(socket_.now, best.get(), usual);
     node_.status.usual_round_trip.store(usual, std::memory_order_relaxed);
+    review_nap();
   }
   const std::uint64_t share = inflow.share() + kLongPathGain * transit_.on_wire();
   socket_.credit.set_limit(std::min(node_.job.socket_bytes + in_transit_, share));
+}
+
+void UdpEndpoint::review_nap() {
+  Duration in_network{};
+  int paths = 0;
+  for (const auto& each : connections_) {
+    in_network += each->path().in_network();
+    paths += each->path().in_network() != Duration{} ? 1 : 0;
+  }
+  // A lane that has lost its core in the middle of a pass seems far away too.
+  const bool is_far =
+      in_network > paths * kLeastWayToNap && (!socket_.shares_core || is_link_bound());
+  // What a round trip brings may be far more than the socket holds.
+  const auto sockets_full = static_cast<int>(1 + in_transit_ / node_.job.socket_bytes);
+  const Duration nap = socket_.usual_round_trip / std::max(kNapsPerRoundTrip, 4 * sockets_full);
+  longest_nap_ = is_far ? std::min(nap, kLongestNap) : Duration{};
 }
 
 void UdpEndpoint::poll(bool hurry) {

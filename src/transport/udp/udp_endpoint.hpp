@@ -70,6 +70,8 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   bool is_lossy() const { return socket_.is_lossy(); }
   bool is_link_bound() const { return socket_.link.window.is_link_bound(); }
   std::size_t open_regions() const { return open_regions_; }
+  /// For how long arrivals may gather unread at little cost. Zero unless the network is the limit.
+  Duration longest_nap() const { return longest_nap_; }
   /// Other threads will use its core while it waits for a peer.
   void share_core() { socket_.shares_core = true; }
   /// `node` is the peer here. A wait only for messages that are spent does not count.
@@ -102,6 +104,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   StepTraffic& step(RegionId id);
   void attend(RegionId id, StepTraffic& step);
   void review_inflow();
+  void review_nap();
   bool grant();
   void poll(bool hurry);
   bool take_turns();
@@ -135,6 +138,7 @@ class UdpEndpoint final : public Transport, private PieceHandler {
 
   Transit transit_;
   std::uint64_t in_transit_ = 0;
+  Duration longest_nap_{};
   Outflow::Share outflow_;
   std::uint64_t unreported_bytes_ = 0;  ///< To the node's Inflow.
   bool has_joined_inflow_ = false;
