@@ -108,10 +108,26 @@ class Programs(unittest.TestCase):
                          ["landfall", "mpi", "mpi + barrier"] * 17)
         self.assertEqual({(row["status"], row["wrong_blocks"]) for row in rows}, {("ok", "0")})
 
-    def test_mpi_on_emulated_nodes(self):
+    def need_namespaces(self):
         if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
             give_up = self.fail if os.environ.get("CI") == "true" else self.skipTest
             give_up("this user may make no namespaces")
+
+    def test_one_node(self):
+        self.need_namespaces()
+        cpus = sorted(os.sched_getaffinity(0))[:4]
+        if len(cpus) < 2:
+            self.skipTest("it needs two cores")
+        for memory in [], ["--malloc"]:
+            output = output_of("taskset", "-c", ",".join(map(str, cpus)), "env", "NODES=6",
+                               f"BIN={BIN}", SCRIPTS / "one-node", "--block=128KiB", "--steps=5",
+                               *memory)
+            result = json.loads(output.splitlines()[-1])
+            self.assertEqual((result["peers"], result["wrong_blocks"]), (5, 0))
+            self.assertGreater(result["steps_per_second"], 0)
+
+    def test_mpi_on_emulated_nodes(self):
+        self.need_namespaces()
         block, steps = 1 << 20, 3
         for nodes, per_node in (1, 4), (2, 2), (4, 1):
             run = subprocess.run(
