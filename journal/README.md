@@ -26,6 +26,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [copy-or-lend](copy-or-lend.md) | Neighbours borrow ordinary memory too, copies have a fixed room, and the owner copies where the kernel may not. | Huge pages and tiles |
 | [huge-pages](huge-pages.md) | Lent memory moves to huge pages, its blocks go in tiles, and trains are built where others arrived. | |
 | [lanes-take-turns](lanes-take-turns.md) | Lanes that outnumber the cores still sleep at once. Home cores lost. | |
+| [by-reference](by-reference.md) | Lanes that share cores serve one peer at a time, and ranks time whole steps to choose between copying and sending by reference. | |
 | [pencils-between-machines](pencils-between-machines.md) | Ranks drive pencils between machines too, where that is level with lanes. | |
 | [reader-thread](reader-thread.md) | A rank reads its neighbours through a thread that it can leave behind. | |
 | [notions-of-slow](notions-of-slow.md) | Most rules for slow networks are needed, and the health of links cannot replace them. | |

@@ -97,7 +97,7 @@ A sender's own times did not tell which is better:
 | Nineteen in twenty | 0.22 | 0.30 | 194 |
 
 The way that is seldom tried is cold, and the gain falls to the receiver and to all other users of the memory. A sound choice must
-switch the whole job and time whole steps. That was not built, and this design was not run on the quiet machine. At MTU 9,000, 4% of its
+switch the whole job and time whole steps. [A later entry](by-reference.md) builds that. At MTU 9,000, 4% of its
 trains failed with `EMSGSIZE` and were copied. `MSG_ZEROCOPY` copies on these links, so it could not be tested.
 
 ## Not built
