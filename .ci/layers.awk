@@ -27,9 +27,9 @@ FNR == 1 {
 
 /^#include / {
   header = substr($2, 2, length($2) - 2)
-  # The transport's system calls stand in one class, which its protocol logic must not use.
-  if (from ~ /^(collective|rma|failure|vote|transport)$/ && FILENAME !~ /\/udp_socket\./ &&
-      header ~ /^(base\/(clock|waiting)\.hpp|thread|poll\.h|sys\/socket\.h|.*\/udp_socket\.hpp)$/) {
+  # The transport's system calls stand in the socket and its pipe, which its protocol logic must not use.
+  if (from ~ /^(collective|rma|failure|vote|transport)$/ && FILENAME !~ /\/(udp_socket|page_pipe)\./ &&
+      header ~ /^(base\/(clock|waiting)\.hpp|thread|poll\.h|sys\/socket\.h|.*\/(udp_socket|page_pipe)\.hpp)$/) {
     complain(from " must own no clock, thread or socket, but includes " header)
   }
   to = substr(header, 1, index(header, "/") - 1)
