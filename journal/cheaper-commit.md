@@ -9,7 +9,7 @@ Deposits and confirmations stay as they were.
 ## The radix
 
 A round takes one hop, and one send for each further message. `vote/radix.cpp` tries each radix from 2 to 8 on the team's real parts.
-The hop is half the best round trip to a partner of the last round. A send is the best time of a pass that sent only votes, for each of them.
+The hop is half the best round trip to a partner of the last round, less two sends. Trips count from the start of a pass: at radix 8 they took 50 µs on veth in place of 15, and so radix 8 kept choosing itself. The best trip to any partner was hardly shorter. A send is the best time of a pass that sent only votes, for each of them.
 
 All nodes must use the same rounds. So each puts its ratio of the two into its vote, the sum keeps the highest, and the next step of that team or plan uses the ratio of the last decision.
 Every node has that decision, to the bit, before it votes again. It does not depend on the next step's arguments, so members that disagree still meet. No result depends on the radix.

@@ -5,6 +5,8 @@ namespace {
 
 /// 16 lost on every network without a long delay. See journal/tree.md and journal/pencils.md.
 constexpr int kLargestRadix = 8;
+/// A trip counts from the start of a pass, and so includes about so many other sends each way.
+constexpr int kSendsAhead = 2;
 
 /// A round takes a hop, and a send for each further message. Parts of unequal size leave some node
 /// one more.
@@ -33,8 +35,9 @@ HopCost measure_hop(const Node& node, int peer) {
   const Duration send = node.status.send_time.get();
   // Where ranks share cores, a hop mostly waits for one, which the best round trip does not show.
   if (trip == Duration{} || send == Duration{} || node.job.crowding > 1) return 0;
+  const Duration hop = trip / 2 - kSendsAhead * send;
   return static_cast<HopCost>(
-      std::clamp<std::int64_t>(kSendCost * trip / (2 * send), kSendCost, UINT16_MAX));
+      std::clamp<std::int64_t>(kSendCost * hop / send, kSendCost, UINT16_MAX));
 }
 
 std::span<const Round> Meetings::rounds(const JobMap& job, HopCost hop) {
