@@ -10,6 +10,7 @@ namespace {
 // Below these, a copy that stays in the cache is as fast. See journal/copy-or-lend.md.
 constexpr std::uint64_t kLeastLentToLanes = 256 << 10;
 constexpr std::uint64_t kLeastBlockForLanes = 2 << 10;
+constexpr std::uint64_t kLeastLentToNeighbours = 128 << 10;
 constexpr std::uint64_t kLeastBlockForNeighbours = 8 << 10;
 
 /// How many misses of the cache and the TLB overlap.
@@ -40,7 +41,8 @@ bool is_worth_lending(Borrower borrower, const Traffic& traffic) {
   const auto [blocks, bytes] = traffic;
   if (borrower == Borrower::lanes)
     return bytes >= std::max(kLeastLentToLanes, blocks * kLeastBlockForLanes);
-  return borrower == Borrower::neighbours && bytes >= blocks * kLeastBlockForNeighbours;
+  return borrower == Borrower::neighbours &&
+         bytes >= std::max(kLeastLentToNeighbours, blocks * kLeastBlockForNeighbours);
 }
 
 bool is_plain_memory(const Extent& addresses, Use use) {
