@@ -16,3 +16,7 @@ The same tester had a pager for user mode take a page during a step, which ended
 
 **Plans.** An independent tester (a model) then mapped the buffers of a live plan anew, as two views of one file, and got wrong blocks again. A plan now asks
 at each step, and refuses. That is one `ioctl`, or before Linux 6.11 what a call costs. The test is `OrdinaryMemory.APlanRefusesBuffersThatHaveBecomeTwoMappings`.
+
+**Before Linux 6.11** the flags of all pages from the first block to the last were read, and the maps if those were over 16 MiB or had an untouched page. A halo of 8 KiB in a field of 32 MiB so read all
+maps in each step. Now only the blocks' pages are asked for, of `send` and else of `receive`. The maps are still read if both lie in shared mappings, or each spans over 128 MiB.
+The test is `AskingLinux.FindsASecondMappingAmongScatteredBlocks`.

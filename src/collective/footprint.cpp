@@ -20,6 +20,14 @@ const std::vector<Box>& Footprint::boxes() const {
   return boxes_ = std::move(all);
 }
 
+BlockAddresses Footprint::addresses() const {
+  return {hull_, [this] {
+            std::vector<Extent> stretches(boxes().size());
+            std::ranges::transform(boxes(), stretches.begin(), &Box::hull);
+            return stretches;
+          }};
+}
+
 std::optional<Comb> Footprint::comb() const {
   if (side_->packing.empty()) return std::nullopt;
   Comb comb = side_->packing.comb();

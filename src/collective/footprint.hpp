@@ -13,6 +13,8 @@ class Footprint {
 
   /// Has the gaps between the blocks too.
   const Extent& hull() const { return hull_; }
+  /// It must not outlive this.
+  BlockAddresses addresses() const;
   bool overlaps(const Extent& addresses, const Stamina& stamina = {}) const;
   /// Leaves out a stretch that is exactly `except` in both.
   bool overlaps(const Footprint& other, const Stamina& stamina = {},

@@ -50,7 +50,7 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
 
 bool Schedule::may_share_pages() const {
   return (send_.is_ordinary() || receive_.is_ordinary()) &&
-         memory_.may_alias(reads().hull(), writes().hull());
+         memory_.may_alias(reads().addresses(), writes().addresses());
 }
 
 bool Schedule::may_overwrite_send() const {

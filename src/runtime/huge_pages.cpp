@@ -59,7 +59,7 @@ void HugePages::on_lent(const Extent& addresses) {
 }
 
 void HugePages::collapse(const Extent& page) {
-  if (!all_pages_are(open_page_map(), page, PageState::unshared)) return;
+  if (!all_pages_are(open_page_map(), {&page, 1}, PageState::unshared)) return;
   const Time began = clock_();
   // A search that finds no huge page is slow, and the next would be too.
   if (madvise(reinterpret_cast<void*>(page.offset), page.bytes, kCollapse) != 0 && errno == ENOMEM)

@@ -118,7 +118,7 @@ bool Memory::may_be_reached(Bytes range) const {
          may_be_second_address(range);
 }
 
-bool Memory::may_alias(const Extent& read, const Extent& written) const {
+bool Memory::may_alias(const BlockAddresses& read, const BlockAddresses& written) const {
   return shared_pages_.may_alias(read, written);
 }
 

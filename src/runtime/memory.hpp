@@ -67,7 +67,7 @@ class Memory final : public NodeMemory {
     return copy_thread_ && copy_thread_->start();
   }
   ReaderThread* reader_thread() override { return reader_thread_.get(); }
-  bool may_alias(const Extent& read, const Extent& written) const override;
+  bool may_alias(const BlockAddresses& read, const BlockAddresses& written) const override;
   bool is_mapped(const Extent& addresses) const override;
   void fault_in(const Extent& addresses, Use use) const override;
   /// Empty for ordinary memory.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/extent.hpp"
 #include "base/fd.hpp"
 
@@ -11,7 +13,9 @@ enum class PageState : std::uint8_t {
 };
 
 Fd open_page_map();
-/// False too if Linux cannot be asked.
-bool all_pages_are(const Fd& page_map, const Extent& addresses, PageState state);
+/// `stretches` go by rising start. False too if Linux cannot be asked.
+bool all_pages_are(const Fd& page_map, std::span<const Extent> stretches, PageState state);
+/// How many pages in a row take about as long.
+std::uint64_t pages_to_ask(std::span<const Extent> stretches);
 
 }  // namespace landfall

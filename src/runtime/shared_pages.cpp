@@ -103,24 +103,24 @@ SharedPages::Views SharedPages::read_views(const Extent& addresses) const {
 }
 
 /// Whether all these pages are there, and belong to no file.
-bool SharedPages::is_private(const Extent& addresses) const {
-  constexpr std::uint64_t kMostPages = 4096;  // The maps are read sooner than more.
-  return addresses.bytes <= kMostPages * getpagesize() &&
-         all_pages_are(pagemap_, addresses, PageState::anonymous);
+bool SharedPages::is_private(std::span<const Extent> stretches) const {
+  constexpr std::uint64_t kMostPages = 32 << 10;  // The maps are read sooner than more.
+  return pages_to_ask(stretches) <= kMostPages &&
+         all_pages_are(pagemap_, stretches, PageState::anonymous);
 }
 
-/// It may leave out memory that belongs to no file. Before Linux 6.11 only the text of the maps
-/// names the files. Reading that costs more than a small step, so the pages' flags come first.
-SharedPages::Views SharedPages::views_of(const Extent& addresses) const {
-  if (Views views = query_views(addresses)) return views;
-  return is_private(addresses) ? Views(std::in_place) : read_views(addresses);
-}
-
-bool SharedPages::may_alias(const Extent& read, const Extent& written) const {
-  if (read.bytes == 0 || written.bytes == 0) return false;
-  const Views sources = views_of(read);
+/// Before Linux 6.11 only the text of the maps names the files. Reading that costs more than a
+/// small step, so the flags of the blocks' pages come first.
+bool SharedPages::may_alias(const BlockAddresses& read, const BlockAddresses& written) const {
+  if (read.hull.bytes == 0 || written.hull.bytes == 0) return false;
+  Views sources = query_views(read.hull);
+  if (!sources) {
+    if (is_private(read.stretches()) || is_private(written.stretches())) return false;
+    sources = read_views(read.hull);
+  }
   if (sources && sources->empty()) return false;
-  const Views targets = views_of(written);
+  Views targets = query_views(written.hull);
+  if (!targets) targets = read_views(written.hull);
   if (!targets) return true;
   return std::ranges::any_of(*targets, [&](const View& target) {
     const auto shows_target = [&](const View& source) {

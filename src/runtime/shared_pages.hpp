@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/extent.hpp"
 #include "base/fd.hpp"
+#include "shm/node_memory.hpp"
 
 namespace landfall {
 
@@ -18,7 +18,7 @@ class SharedPages {
 
   /// Whether a store to the `written` addresses may show at another of the `read` ones, since both
   /// map one part of a file. Also true if Linux does not tell.
-  bool may_alias(const Extent& read, const Extent& written) const;
+  bool may_alias(const BlockAddresses& read, const BlockAddresses& written) const;
 
  private:
   /// The part of one mapping that lies within a range.
@@ -33,8 +33,7 @@ class SharedPages {
 
   Views query_views(const Extent& addresses) const;
   Views read_views(const Extent& addresses) const;
-  bool is_private(const Extent& addresses) const;
-  Views views_of(const Extent& addresses) const;
+  bool is_private(std::span<const Extent> stretches) const;
 
   Fd maps_;
   Fd pagemap_;

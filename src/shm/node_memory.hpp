@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <utility>
 
 #include "shm/loans.hpp"
@@ -30,6 +31,13 @@ struct Traffic {
   }
 };
 
+/// The addresses of one side's blocks.
+struct BlockAddresses {
+  Extent hull;
+  /// Leaves out the larger gaps. By rising start. It takes time, and so is called only in need.
+  std::function<std::vector<Extent>()> stretches;
+};
+
 /// The memory that the ranks of a node can read of each other, as one of them sees it. Offsets
 /// count from the start of a rank's memory: its symmetric heap, then its private area.
 class NodeMemory {
@@ -52,7 +60,9 @@ class NodeMemory {
   /// Whether other ranks' one-sided calls may reach any of what seems ordinary memory.
   virtual bool may_be_reached(Bytes range) const { return may_be_second_address(range); }
   /// Whether a store to the `written` addresses may show at another of the `read` ones.
-  virtual bool may_alias(const Extent& /*read*/, const Extent& /*written*/) const { return false; }
+  virtual bool may_alias(const BlockAddresses& /*read*/, const BlockAddresses& /*written*/) const {
+    return false;
+  }
 
   /// What a step may take for copies that its meaning does not demand.
   virtual std::uint64_t room_for_copies() const { return UINT64_MAX; }

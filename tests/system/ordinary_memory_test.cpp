@@ -250,6 +250,35 @@ TEST(AskingLinux, WorksWithoutQueriesOfTheMaps) {
   expect_two_mappings_in_place(job);
 }
 
+/// Only the blocks' pages are looked at, and the last of them is a second mapping.
+TEST(AskingLinux, FindsASecondMappingAmongScatteredBlocks) {
+  TestJob job;
+  forbid_calls(SYS_ioctl, SYS_ioctl, SECCOMP_RET_ERRNO | ENOTTY);
+  const std::size_t page = getpagesize() / sizeof(std::uint64_t);
+  for (const std::size_t gap : {2, 255, 256, 700}) {
+    const Pages shared(job, page, MAP_SHARED), send(job, gap * page), receive(job, gap * page);
+    Sizes counts(job.size(), page), offsets;
+    for (int rank = 0; rank < job.size(); ++rank) offsets.push_back(rank * gap * page);
+    const auto block = [&](const Pages& pages, int rank) {
+      return pages.words().subspan(offsets[rank], page);
+    };
+    std::ranges::fill(receive.words(), 0);
+    Plan plan = job.world().plan_alltoallv(send.words(), {counts, offsets}, receive.words(),
+                                           {counts, offsets});
+    for (int rank = 0; rank < job.size(); ++rank) fill(block(send, rank), {job.rank(), rank});
+    plan.start();
+    plan.wait();
+    for (const Pages* pages : {&send, &receive}) {
+      const Words last = block(*pages, job.size() - 1);
+      ASSERT_NE(mremap(shared.words().data(), 0, last.size_bytes(), MREMAP_MAYMOVE | MREMAP_FIXED,
+                       last.data()),
+                MAP_FAILED);
+      last[0] = 1;
+    }
+    EXPECT_TRUE(fails(Code::invalid_argument, "have become two mappings", [&] { plan.start(); }));
+  }
+}
+
 TEST(OrdinaryMemory, TwoMappingsMayLieBetweenPrivatePages) {
   TestJob job;
   const Pages send(job, kBlockWords, MAP_SHARED), receive(job);
