@@ -66,8 +66,12 @@ void Team::State::vote(const Arguments& arguments, std::span<std::byte> values) 
 }
 
 void Team::State::exchange(const Exchange& exchange) {
-  const Schedule mine = schedule(exchange);
-  step(Turn(*this), vote_for(mine.shape().arguments, mine.shape().balance), &mine);
+  session_->check_not_forked();
+  KeptSchedules& kept = session_->kept_schedules();
+  auto entry = kept.take(membership_, exchange, session_->memory());
+  const Shape& shape = entry->schedule.shape();
+  step(Turn(*this), vote_for(shape.arguments, shape.balance), &entry->schedule);
+  kept.keep(std::move(entry));
 }
 
 }  // namespace landfall

@@ -28,15 +28,20 @@ BlockBuffer::BlockBuffer(NodeMemory& memory, const Side& side, Bytes buffer, Use
       data_(const_cast<std::byte*>(buffer.data())),
       use_(use),
       footprint_(side, data_) {
-  if (footprint_.hull().bytes == 0) return;
-  const char* argument = use == Use::read ? "send" : "receive";
+  offset_ = locate(operation);
+}
+
+std::optional<std::uint64_t> BlockBuffer::locate(Operation operation) const {
+  if (footprint_.hull().bytes == 0) return std::nullopt;
+  const char* argument = use_ == Use::read ? "send" : "receive";
   if (data_ == nullptr) {
     throw Error(Code::invalid_argument,
                 fmt::format("{}: `{}` is null", to_string(operation), argument));
   }
-  offset_ = memory.locate(hull(), argument);
-  if (offset_) *offset_ -= hull().data() - data_;
-  if (!offset_) require_host_memory(hull().data(), argument, to_string(operation));
+  if (const std::optional<std::uint64_t> offset = memory_.locate(hull(), argument))
+    return *offset - (hull().data() - data_);
+  require_host_memory(hull().data(), argument, to_string(operation));
+  return std::nullopt;
 }
 
 Bytes BlockBuffer::hull() const {

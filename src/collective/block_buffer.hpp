@@ -30,6 +30,8 @@ class BlockBuffer final : public Lendable {
   /// `side` must outlive it. Throws Error(Code::invalid_argument) if `buffer` cannot be used.
   BlockBuffer(NodeMemory& memory, const Side& side, Bytes buffer, Use use, Operation operation);
 
+  /// Whether the buffer is the same kind of memory as it was. Throws as the constructor does.
+  bool is_unmoved(Operation operation) const { return locate(operation) == offset_; }
   const Footprint& footprint() const { return footprint_; }
   bool is_ordinary() const { return !offset_ && footprint_.hull().bytes != 0; }
   bool has_gaps() const { return !side_.packing.empty(); }
@@ -76,6 +78,7 @@ class BlockBuffer final : public Lendable {
  private:
   bool read_lent(std::uint64_t address, std::span<std::byte> into) const override;
   bool write_lent(std::uint64_t address, Bytes bytes) const override;
+  std::optional<std::uint64_t> locate(Operation operation) const;
   bool lends(const Extent& addresses) const;
   Bytes hull() const;
   void map_rows(RowMaps& maps);

@@ -39,6 +39,7 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
       least_for_ranks_(is_plan || is_shared_ ? UINT64_MAX : least_block_for_ranks(team)),
       totals_(count_blocks()),
       driver_(choose_driver(team, is_plan && !send_.is_ordinary() && !receive_.is_ordinary())),
+      was_out_of_reach_(memory.is_out_of_reach()),
       room_(memory.room_for_copies()) {
   const bool may_leave_to_ranks = driver_ != choose_driver(team, false);
   if (has_both_drivers() && (totals_.small_incoming + totals_.small_outgoing).blocks == 0)
@@ -46,6 +47,16 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
   place_receive();
   place_send(may_leave_to_ranks);
   if (driver_ == Driver::lanes) list_blocks();
+}
+
+bool Schedule::still_fits() const {
+  const auto is_as_before = [&](const BlockBuffer& buffer, bool was_symmetric) {
+    if (!buffer.is_unmoved(shape_.arguments.operation)) return false;
+    return !buffer.is_ordinary() ||
+           (!was_symmetric && !buffer.may_be_symmetric(team_.job().heap_bytes));
+  };
+  return is_as_before(send_, sends_symmetric_) && is_as_before(receive_, receives_symmetric_) &&
+         memory_.is_out_of_reach() == was_out_of_reach_ && !may_share_pages();
 }
 
 bool Schedule::may_share_pages() const {

@@ -21,6 +21,10 @@ class Schedule {
   Schedule(const Schedule&) = delete;
   Schedule& operator=(const Schedule&) = delete;
 
+  /// For one that does not pack: whether the same call would get the same Schedule now, though the
+  /// program may have freed or mapped memory since. Throws as the constructor does.
+  bool still_fits() const;
+
   /// Nothing may land before these are faulted in.
   const LentPages& lent_receive() const { return receive_.lent_pages(); }
   /// Faults in or copies a part of the blocks to be sent, from `done` on, and moves that on. True
@@ -130,6 +134,7 @@ class Schedule {
   std::uint64_t least_for_ranks_;
   Totals totals_;
   Driver driver_;
+  bool was_out_of_reach_;
   std::uint64_t room_;  ///< What is left for copies.
 
   const BlockBuffer::Shown* landing_ = &kNothing;

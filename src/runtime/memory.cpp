@@ -146,8 +146,10 @@ bool Memory::is_bulk(std::uint64_t bytes) const {
 }
 
 bool Memory::is_faster_in_place(Borrower borrower, const Traffic& traffic) const {
-  return is_worth_lending(borrower, traffic) && !segment_->queues(local_).is_out_of_reach.load();
+  return is_worth_lending(borrower, traffic) && !is_out_of_reach();
 }
+
+bool Memory::is_out_of_reach() const { return segment_->queues(local_).is_out_of_reach.load(); }
 
 bool Memory::is_plain(const Extent& addresses, Use use) const {
   return is_plain_memory(addresses, use);

@@ -59,6 +59,7 @@ class Memory final : public NodeMemory {
   std::uint64_t room_for_copies() const override;
   bool is_bulk(std::uint64_t bytes) const override;
   bool is_faster_in_place(Borrower borrower, const Traffic& traffic) const override;
+  bool is_out_of_reach() const override;
   bool is_plain(const Extent& addresses, Use use) const override;
   RowMaps* row_maps() const override;
   std::uint64_t least_mapped_row() const override;

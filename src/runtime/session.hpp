@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "base/scope_exit.hpp"
 #include "bootstrap/launcher_link.hpp"
+#include "collective/kept_schedules.hpp"
 #include "rma/errand_runner.hpp"
 #include "runtime/activity_log.hpp"
 #include "runtime/checkpoint_hooks.hpp"
@@ -161,6 +162,7 @@ class Session {
   int node() const { return attachment_.segment->config().node; }
   const JobMap& job() const { return attachment_.segment->config().job; }
   Memory& memory() const { return *attachment_.memory; }
+  KeptSchedules& kept_schedules() { return kept_schedules_; }
   const NodeStatus& status() const { return attachment_.segment->status(); }
   /// A pidfd.
   const Fd& engine() const { return attachment_.engine; }
@@ -219,6 +221,7 @@ class Session {
   std::unique_ptr<Bootstrap> bootstrap_;
   RankQueues& queues_;
   ActivityLog activity_{queues_.activity};
+  KeptSchedules kept_schedules_;
 
   RankDriver driver_;
   ErrandRunner errands_{driver_.node(), job().places[rank_].local};

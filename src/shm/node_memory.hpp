@@ -72,6 +72,8 @@ class NodeMemory {
   virtual bool is_faster_in_place(Borrower /*borrower*/, const Traffic& /*traffic*/) const {
     return false;
   }
+  /// Whether the kernel has refused others this rank's ordinary memory.
+  virtual bool is_out_of_reach() const { return false; }
   /// Whether the kernel can make that `use` of these `addresses` for another process.
   virtual bool is_plain(const Extent& /*addresses*/, Use /*use*/) const { return false; }
   virtual bool is_mapped(const Extent& /*addresses*/) const { return true; }

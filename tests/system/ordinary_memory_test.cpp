@@ -230,6 +230,44 @@ TEST(OrdinaryMemory, APlanRefusesBuffersThatHaveBecomeTwoMappings) {
   EXPECT_TRUE(fails(Code::invalid_argument, "have become two mappings", [&] { plan.start(); }));
 }
 
+TEST(OrdinaryMemory, ARepeatedCallSeesThatItsBuffersHaveBecomeTwoMappings) {
+  TestJob job;
+  for (const std::size_t block : {std::size_t{512}, kBlockWords}) {
+    const Pages send(job, block, MAP_SHARED), receive(job, block);
+    expect_steps(job, send.words(), receive.words());
+    ASSERT_NE(mremap(send.words().data(), 0, send.words().size_bytes(),
+                     MREMAP_MAYMOVE | MREMAP_FIXED, receive.words().data()),
+              MAP_FAILED);
+    expect_steps(job, send.words(), receive.words());
+  }
+}
+
+TEST(OrdinaryMemory, ARepeatedCallSeesThatItsBufferWasFreed) {
+  TestJob job;
+  const Pages send(job, 512);
+  Words receive;
+  {
+    auto own = job.allocate_private<std::uint64_t>(send.words().size());
+    receive = own.subspan(0);
+    expect_steps(job, send.words(), receive);
+  }
+  EXPECT_TRUE(fails(Code::invalid_argument, "was freed",
+                    [&] { job.world().alltoall(send.words(), receive); }));
+}
+
+TEST(OrdinaryMemory, ARepeatedCallSeesOtherCountsInTheSameArray) {
+  TestJob job;
+  const Pages send(job, 512), receive(job, 512);
+  Sizes counts(job.size());
+  for (int step = 0; step < 12; ++step) {
+    const std::size_t words = job.size() * (counts[0] = 512 >> step / 2 % 3);
+    std::ranges::fill(counts, counts[0]);
+    fill_alltoall(job.world(), send.words().first(words), step);
+    job.world().alltoallv(send.words(), {counts}, receive.words(), {counts});
+    EXPECT_TRUE(holds_alltoall(job.world(), receive.words().first(words), step));
+  }
+}
+
 /// A rank that could not ask about second mappings would copy `send`, and find no memory for that.
 void expect_steps_without_descriptors(const Job& job) {
   const Pages first(job), second(job);
