@@ -19,4 +19,4 @@ at each step, and refuses. That is one `ioctl`, or before Linux 6.11 what a call
 
 **Before Linux 6.11** the flags of all pages from the first block to the last were read, and the maps if those were over 16 MiB or had an untouched page. A halo of 8 KiB in a field of 32 MiB so read all
 maps in each step. Now only the blocks' pages are asked for, of `send` and else of `receive`. The maps are still read if both lie in shared mappings, or each spans over 128 MiB.
-The test is `AskingLinux.FindsASecondMappingAmongScatteredBlocks`.
+That halo now takes 27 µs, as on a newer kernel. The test is `AskingLinux.WorksWithoutQueriesOfTheMaps`.

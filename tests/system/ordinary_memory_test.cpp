@@ -281,17 +281,8 @@ void expect_steps_without_descriptors(const Job& job) {
 
 TEST(AskingLinux, NeedsNoFreeDescriptor) { expect_steps_without_descriptors(TestJob()); }
 
-TEST(AskingLinux, WorksWithoutQueriesOfTheMaps) {
-  TestJob job;
-  forbid_calls(SYS_ioctl, SYS_ioctl, SECCOMP_RET_ERRNO | ENOTTY);  // As before Linux 6.11.
-  expect_steps_without_descriptors(job);
-  expect_two_mappings_in_place(job);
-}
-
 /// Only the blocks' pages are looked at, and the last of them is a second mapping.
-TEST(AskingLinux, FindsASecondMappingAmongScatteredBlocks) {
-  TestJob job;
-  forbid_calls(SYS_ioctl, SYS_ioctl, SECCOMP_RET_ERRNO | ENOTTY);
+void expect_second_mapping_among_scattered_blocks(const Job& job) {
   const std::size_t page = getpagesize() / sizeof(std::uint64_t);
   for (const std::size_t gap : {2, 255, 256, 700}) {
     const Pages shared(job, page, MAP_SHARED), send(job, gap * page), receive(job, gap * page);
@@ -315,6 +306,14 @@ TEST(AskingLinux, FindsASecondMappingAmongScatteredBlocks) {
     }
     EXPECT_TRUE(fails(Code::invalid_argument, "have become two mappings", [&] { plan.start(); }));
   }
+}
+
+TEST(AskingLinux, WorksWithoutQueriesOfTheMaps) {
+  TestJob job;
+  forbid_calls(SYS_ioctl, SYS_ioctl, SECCOMP_RET_ERRNO | ENOTTY);  // As before Linux 6.11.
+  expect_steps_without_descriptors(job);
+  expect_two_mappings_in_place(job);
+  expect_second_mapping_among_scattered_blocks(job);
 }
 
 TEST(OrdinaryMemory, TwoMappingsMayLieBetweenPrivatePages) {
