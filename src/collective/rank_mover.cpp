@@ -23,8 +23,8 @@ bool RankMover::write(std::uint32_t source, std::uint64_t offset, Bytes bytes) {
     return false;
   if (!fits(landed_, bytes.size(), schedule_.socket_bytes())) return false;
   const bool is_bulk = parts_.is_bulk(schedule_.receive_bytes());
-  if (is_bulk && !receive.has_gaps()) {
-    stream_copy(receive.at(block).data() + offset, bytes);
+  if (!receive.has_gaps()) {
+    copy_piece(receive.at(block).data() + offset, bytes, is_bulk);
   } else {
     receive.write(block.offset + offset, bytes, is_bulk);
   }
