@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "api/request.hpp"
+#include "api/slab_pace.hpp"
 #include "api/team_state.hpp"
 #include "api/unwinding.hpp"
 #include "base/unwinding_watch.hpp"
@@ -44,6 +45,7 @@ class Plan::State {
     planning.raised = schedule_.driver() == Driver::ranks ? 1 : 0;
     if (team_->step(Team::State::Turn(*team_), planning, nullptr).raised != 0)
       schedule_.leave_to_ranks();
+    pace_ = SlabPace(schedule_.sent_bytes(), count_sends());
     vote_.id.context = team_->child_context();
     Session::Call(session_, Session::Call::Finishing{})
         .steps()
@@ -72,9 +74,11 @@ class Plan::State {
     const Fraction share = checked_share(done, all);
     if (share.done != 0) call.steps().check_send(schedule_);
     if (!request_) open(call);
-    if (ready_ < share) request_->mark_ready(call, ready_ = share);
+    const bool sends = pace_.advance(share, clock_now());
+    if (sends || (ready_.done == 0 && share.done != 0)) request_->mark_ready(call, pace_.sent());
+    ready_ = share;
     call.poll();
-    request_->leave_running(call);
+    request_->leave_running(call, sends);
   } catch (const Error& error) {
     note_failure_before_start(error);
     throw;
@@ -125,6 +129,15 @@ class Plan::State {
   bool is_started() const { return request_ && request_->is_started(); }
   bool is_unwound() const { return std::uncaught_exceptions() > exceptions_at_start_; }
   std::uint64_t next_step() const { return is_started() ? steps_ : steps_ + 1; }
+
+  /// For one small part of all blocks. A lane's train serves all targets on a node.
+  int count_sends() const {
+    const Membership& team = *team_->membership();
+    const auto has_block = [&](int target) { return schedule_.send().block(target).bytes != 0; };
+    const auto targets = static_cast<int>(std::ranges::count_if(team.remote(), has_block));
+    const bool shares_trains = schedule_.driver() == Driver::lanes && !schedule_.is_shared();
+    return shares_trains ? std::min(targets, team.nodes() - 1) : targets;
+  }
 
   using Serials = std::array<std::uint64_t, 2>;
 
@@ -199,6 +212,7 @@ class Plan::State {
     request_.emplace(session_, call, *team_->membership(), vote_, &schedule_);
     request_->expect_farewells();
     ready_ = {};
+    pace_.begin_step(clock_now());
   }
 
   /// A member that starts the next step gets a mismatch, and does not wait for this one.
@@ -249,6 +263,7 @@ class Plan::State {
   Use use_;
   std::uint64_t steps_ = 0;
   std::optional<Request> request_;
+  SlabPace pace_;
   Fraction ready_;  ///< Of the request's step.
   /// For good: the job is over, or a member has destroyed the plan.
   std::optional<Error> failure_;

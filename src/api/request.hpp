@@ -18,7 +18,7 @@ class Request {
   Request(Session& session, Session::Call& call, const Membership& team, const VoteHeader& vote,
           const Schedule* schedule = nullptr);
 
-  /// Before start(). `ready` is more than before, and less than all.
+  /// See Step::mark_ready.
   void mark_ready(Session::Call& call, Fraction ready);
   /// Does not wait, not even for the one-sided operations that must land first.
   void start(Session::Call& call, Bytes values = {});
@@ -37,8 +37,8 @@ class Request {
   /// Makes progress, and ends the request if that throws.
   void poll(Session::Call& call);
   /// For a call that goes back to the program while the step goes on.
-  void leave_running(Session::Call& call) const {
-    if (step_.is_driven_by(Driver::lanes)) call.make_way_for_lane();
+  void leave_running(Session::Call& call, bool has_sent = true) const {
+    if (step_.is_driven_by(Driver::lanes)) call.make_way_for_lane(has_sent);
   }
   /// Ends a request that was never started.
   void withdraw(Session::Call& call);

@@ -29,6 +29,8 @@ constexpr Duration kLongestBreak = std::chrono::milliseconds(25);
 
 /// Calls in a burst share one turn of the lane.
 constexpr Duration kLeastBetweenWays = std::chrono::microseconds(20);
+/// One that has only arrivals to take can wait for longer.
+constexpr Duration kUsualBetweenWays = std::chrono::microseconds(250);
 
 thread_local Spinner spinner;
 
@@ -92,11 +94,11 @@ void RankDriver::poll(bool waits) {
 }
 
 /// A spinning lane has yielded to this thread, and would wait for the end of its time slice.
-void RankDriver::make_way_for_lane(Lock& lock) {
+void RankDriver::make_way_for_lane(Lock& lock, bool soon) {
   thread_local Spinner way;  // It rests if the core goes to another program instead.
   thread_local Time last;
   const Time now = clock_now();
-  if (!config_.ranks_spin || now < last + kLeastBetweenWays) return;
+  if (!config_.ranks_spin || now < last + (soon ? kLeastBetweenWays : kUsualBetweenWays)) return;
   lock.unlock();
   way.expect_work(now);
   way.spin(now);

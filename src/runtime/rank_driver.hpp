@@ -54,7 +54,7 @@ class RankDriver {
   /// waiting makes as many as find work. Among very many steps, it may leave all for later.
   void poll(bool waits = false);
   /// For a caller that is about to compute while lanes move its blocks. It may unlock meanwhile.
-  void make_way_for_lane(Lock& lock);
+  void make_way_for_lane(Lock& lock, bool soon);
   /// Call before a poll() that follows the end of the job. The first such makes its pass, which
   /// reads the verdict on all steps.
   void on_job_over() {

@@ -57,7 +57,7 @@ class Session {
       aborting_without_heap([&] { session_.driver_.poll(); });
     }
 
-    void make_way_for_lane() { session_.driver_.make_way_for_lane(lock_); }
+    void make_way_for_lane(bool soon) { session_.driver_.make_way_for_lane(lock_, soon); }
 
     /// Runs `body`, which cannot be undone halfway, or leaves work that uses the caller's memory.
     /// So a full heap ends the job.

@@ -5,7 +5,7 @@ add_executable(unit_tests base_test.cpp connection_test.cpp call_pace_test.cpp c
                           path_test.cpp shape_test.cpp step_test.cpp wire_test.cpp
                           kill_switch_test.cpp lease_test.cpp teller_test.cpp lane_choice_test.cpp)
 target_sources(unit_tests PRIVATE block_queue_test.cpp credit_test.cpp endpoint_test.cpp
-                                  orders_test.cpp slots_test.cpp verdict_test.cpp footprint_test.cpp
+                                  orders_test.cpp slab_pace_test.cpp slots_test.cpp verdict_test.cpp footprint_test.cpp
                                   doorbells_test.cpp strangers_test.cpp starvation_test.cpp copy_test.cpp
                                   engine_start_test.cpp socket_test.cpp held_lanes_test.cpp)
 target_sources(unit_tests PRIVATE exposed_memory_test.cpp loans_test.cpp process_memory_test.cpp)
