@@ -21,8 +21,11 @@ Model::Model(landfall::Job& job, const Grid& grid, const Field& initial)
 }
 
 void Model::begin_step() {
-  focus(slab_, focusing_owed_ + kTimeStep / 2);
-  disperse();
+  const auto lines = static_cast<int>(slab_.lines());
+  for (int line = 0; line < lines; ++line) {
+    if (line != 0) transpose_.ready(line, lines);  // Each tile is stored line by line.
+    dispersion().focus_and_apply(slab_, line, focusing_owed_ + kTimeStep / 2);
+  }
   transpose_.start();
   audit_.note_sent(cells_);
   audit_.check(slab_);
@@ -37,7 +40,7 @@ void Model::end_step() {
   audit_.note_received(arrivals_);
   slab_.turn(arrivals_);
   transpose_.release();  // The next step's blocks may land during the arithmetic.
-  disperse();
+  dispersion().apply(slab_);
   focusing_owed_ = kTimeStep / 2;
 }
 

@@ -28,7 +28,8 @@ class Model {
   /// Collective, like all calls that change the model.
   Model(landfall::Job& job, const Grid& grid, const Field& initial);
 
-  /// Computes up to the transpose and starts it. Runs the checks while the tiles travel.
+  /// Computes up to the transpose, whose lines leave as they are done. Runs the checks while the
+  /// last of them travel.
   void begin_step();
   /// Returns the tiles that have arrived, by source.
   std::span<Complex> await_tiles();
@@ -52,7 +53,7 @@ class Model {
   const landfall::Decomposition& cut(const landfall::Team& world, Axis axis);
   std::optional<std::uint64_t> restore_lines(landfall::Job& job, Sea& sea);
 
-  void disperse() { (slab_.along() == Axis::x ? along_x_ : along_y_).apply(slab_); }
+  Dispersion& dispersion() { return slab_.along() == Axis::x ? along_x_ : along_y_; }
 
   landfall::Buffer<Complex> cells_;
   landfall::Buffer<Complex> arrivals_;

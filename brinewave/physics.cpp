@@ -21,6 +21,8 @@ std::vector<Complex> mode_factors(std::size_t modes, Axis axis) {
   return factors;
 }
 
+void focus_cell(Complex& cell, double time) { cell *= std::polar(1.0, 2 * std::norm(cell) * time); }
+
 }  // namespace
 
 Complex noisy_swell(std::uint64_t index, std::uint64_t seed) {
@@ -32,9 +34,7 @@ Complex noisy_swell(std::uint64_t index, std::uint64_t seed) {
 }
 
 void focus(Slab& slab, double time) {
-  slab.for_each([time](std::size_t, std::size_t, Complex& cell) {
-    cell *= std::polar(1.0, 2 * std::norm(cell) * time);
-  });
+  slab.for_each([time](std::size_t, std::size_t, Complex& cell) { focus_cell(cell, time); });
 }
 
 Dispersion::Dispersion(const Grid& grid, Axis axis)
@@ -50,14 +50,25 @@ Dispersion::Transform Dispersion::plan(int direction) const {
 }
 
 void Dispersion::apply(Slab& slab) {
-  const std::span values(reinterpret_cast<Complex*>(line_.get()), factors_.size());
   for (std::size_t line = 0; line < slab.lines(); ++line) {
-    slab.read_line(line, values);
-    fftw_execute(forward_.get());
-    for (std::size_t mode = 0; mode < values.size(); ++mode) values[mode] *= factors_[mode];
-    fftw_execute(backward_.get());
-    slab.write_line(line, values);
+    slab.read_line(line, values());
+    disperse_values();
+    slab.write_line(line, values());
   }
+}
+
+void Dispersion::focus_and_apply(Slab& slab, std::size_t line, double time) {
+  slab.read_line(line, values());
+  for (Complex& cell : values()) focus_cell(cell, time);
+  disperse_values();
+  slab.write_line(line, values());
+}
+
+void Dispersion::disperse_values() {
+  const std::span modes = values();
+  fftw_execute(forward_.get());
+  for (std::size_t mode = 0; mode < modes.size(); ++mode) modes[mode] *= factors_[mode];
+  fftw_execute(backward_.get());
 }
 
 }  // namespace brinewave

@@ -25,10 +25,16 @@ class Dispersion {
  public:
   Dispersion(const Grid& grid, Axis axis);
   void apply(Slab& slab);
+  /// focus() for `time` and then apply(), on one line.
+  void focus_and_apply(Slab& slab, std::size_t line, double time);
 
  private:
   using Transform = std::unique_ptr<fftw_plan_s, decltype(&fftw_destroy_plan)>;
   Transform plan(int direction) const;
+  std::span<Complex> values() const {
+    return {reinterpret_cast<Complex*>(line_.get()), factors_.size()};
+  }
+  void disperse_values();
 
   std::vector<Complex> factors_;
   std::unique_ptr<fftw_complex[], decltype(&fftw_free)> line_;
