@@ -58,3 +58,50 @@ A lane whose link is the limit still sleeps, and takes 10 ms of a step of 43. Th
 
 A waiting rank's pass makes one system call, `recvmmsg`, and it yields between passes. Yielding only every 20 µs changed nothing: 84 to 97 µs against 89 to 98 at 4×1 and 1 KiB,
 29 to 38 against 27 to 39 at 2×2, and 6 to 9 on one node. The yield is also when other threads get the session's lock, and a lane the core. So it stays.
+
+## Small slabs and small blocks
+
+A send costs its two ends about 15 µs whatever its size, so a part has a least size, and the library keeps smaller ones back (`api/slab_pace.hpp`). A part also leaves if its sends
+take under a twentieth of the time since the last. Here the arithmetic grows with the block, there are 16 slabs, and these are single runs.
+
+| Block | Link | MPI, blocking | Blocking | Every slab leaves | 16 KiB | **32 KiB** | 60 KiB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 32 KiB | 2 Gbit/s | 0.83 | 0.99 | 1.76 | 0.85 | 0.98 | 1.14 |
+| 64 KiB | | 2.05 | 2.33 | 2.25 | 1.64 | 1.88 | 2.30 |
+| 128 KiB | | 4.89 | 5.68 | 3.38 | 3.23 | 3.42 | 4.44 |
+| 512 KiB | | 29.6 | 23.7 | 13.4 | 13.5 | 13.9 | 16.1 |
+| 32 KiB | Free | 0.63 | 0.75 | 1.64 | 0.96 | 0.85 | 0.85 |
+| 64 KiB | | 1.17 | 1.37 | 2.29 | 1.58 | 1.55 | 1.61 |
+| 128 KiB | | 2.40 | 2.56 | 3.92 | 3.17 | 2.95 | 2.92 |
+| 512 KiB | | 11.4 | 11.7 | 12.2 | 12.5 | 11.8 | 11.9 |
+
+So 64 KiB is the smallest block that gains, and from 128 KiB it gains fully. On free links blocks of up to 128 KiB still lose 13 to 15%, which is the passes of 32 calls a step and the extra sends.
+
+An earlier trial had found no gain at 64 KiB. Its shaper let 256 KiB pass at once, which is all that a node sent, so there was no link time to hide. The table's shaper passes 66 KiB.
+
+## MPI's started calls under the preload
+
+Eight chunks a transpose, at 2 Gbit/s, two runs each. The peer is Open MPI 4.1 over TCP.
+
+| Program | MPI | Preloaded, before | With the thread away |
+|---|--:|--:|--:|
+| `MPI_Ialltoall`, tested after each plane | 28.9, 29.8 | 34.4, 35.0 | 30.3, 32.9 |
+| The same in a later turn | 32.5, 34.2 | | 32.2, 34.1 |
+| Persistent, tested | 32.5, 32.7 | 35.4, 38.8 | 30.7, 34.2 |
+| `MPI_Ialltoall`, never tested | 51.8, 54.6 | 39.3, 40.0 | 40.1, 42.2 |
+| `MPI_Ialltoall`, tested, free links, one run | 27.0 | | 30.8 |
+
+The guess was that the preload lost because a team runs one step at a time. It was mostly the progress thread: persistent calls have a team each, and lost as much.
+What is left on free links is a vote for each chunk.
+
+`patches/send-ahead.patch` lets a started step send its blocks while earlier steps of its team still vote or land. It has run in no test.
+
+| Steps that may await blocks at once | Never tested | Tested | Tested, and half is used as it lands |
+|---|--:|--:|--:|
+| **Without the patch** | 40.1, 42.1 | 32.2, 34.1 | 32.0, 36.0 |
+| 1 | 34.4, 34.8 | 33.7, 35.1 | 35.9, 38.1 |
+| 2 | 34.6, 35.4 | 32.0, 36.5 | 37.1, 39.2 |
+| 16 | 34.3, 36.4 | 33.0, 34.0 | 41.1, 44.9 |
+| MPI | 51.8, 54.6 | 32.5, 34.2 | 37.5, 40.8 |
+
+It helps the one program that is already well ahead of MPI, and slows one that waits for its first chunk: steps share the link, and a vote beside data needs a confirmation. So it is left out.
