@@ -40,6 +40,9 @@ Blocking MPI took 45.6 to 46.4, and MPI with a send for each slab 26.7 to 27.1.
 Now a call that does not wait may come up to 2.5 ms after the last. One that waits keeps the old bound, since `start`, 1 ms of arithmetic and `wait` need the thread.
 A caller that stands in for it makes passes until one finds nothing, since a single pass sends only 220 KiB.
 
+With longer gaps the thread must work. It then naps for a quarter of a gap, and at most 1 ms, after it has emptied its socket. With two or four slabs that took its CPU time from 3.4 to 4.8 ms
+down to 2.3 to 3.8, and the step by 1 to 2 ms.
+
 **A lane** that spins has yielded to the rank, and nothing wakes a thread that is runnable. So it waited for the end of the rank's time slice.
 
 | Lanes, two runs each | Step |

@@ -24,7 +24,8 @@ class CallPace {
     exact_timers_ = std::min(exact_timers_ + absence / kAbsencePerTimer, kMostExactTimers);
     const Time left_at = std::exchange(left_at_, kNever);
     if (left_at == kNever) return;
-    const bool is_prompt = now - left_at < (waits ? kPromptWait : kPromptCall);
+    last_gap_ = now - left_at;
+    const bool is_prompt = last_gap_ < (waits ? kPromptWait : kPromptCall);
     prompt_returns_ = is_prompt ? std::min(prompt_returns_ + 1, kPromptReturnsInARow) : 0;
   }
 
@@ -32,6 +33,13 @@ class CallPace {
   /// Until when the progress thread may count on the next call.
   Time trusted_until() const {
     return keeps_calling() && left_at_ != kNever ? left_at_ + kSafetyNet : Time{};
+  }
+
+  /// How long that thread lets datagrams gather after it has had work. Each wake-up takes the core
+  /// of a program that stays away for so long that it will hardly notice.
+  Duration nap(Time now) const {
+    const Duration gap = std::max(last_gap_, now - std::min(now, left_at_));
+    return gap < kPromptCall ? Duration{} : std::min(gap / kNapsPerGap, kLongestNap);
   }
 
   /// Behind the safety net, a lost vote waits for 5 ms while its sender computes. So each such time
@@ -48,11 +56,14 @@ class CallPace {
   static constexpr Duration kPromptWait = std::chrono::microseconds(400);
   static constexpr Duration kPromptCall = std::chrono::microseconds(2500);
   static constexpr int kPromptReturnsInARow = 8;
+  static constexpr int kNapsPerGap = 4;
+  static constexpr Duration kLongestNap = std::chrono::milliseconds(1);
   static constexpr Duration kAbsencePerTimer = std::chrono::microseconds(2500);
   static constexpr std::int64_t kMostExactTimers = 32;
 
   Time left_at_ = kNever;     ///< When a call last left a step unfinished.
   Time idle_since_ = kNever;  ///< When one last left none.
+  Duration last_gap_{};
   int prompt_returns_ = 0;
   std::int64_t exact_timers_ = 0;
 };

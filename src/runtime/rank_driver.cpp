@@ -288,10 +288,13 @@ RankDriver::Wait RankDriver::work(Lock& lock, Time until) {
   const std::uint32_t rings = bell_.doze();
   const ScopeExit rouses([&] { bell_.rouse(); });
   if (progress_.awaits_answer()) progress_.expect_datagram();
-  if (poll(now, 0)) return {now};
+  const bool had_work = std::exchange(thread_has_work_, poll(now, 0));
+  if (thread_has_work_) return {now};
   if (!progress_.is_active())
     return {std::min(until, progress_.deadline()), progress_.awaits_answer()};
   set_timer(kNever);
+  const Duration nap = had_work && progress_.needs_socket() ? pace_.nap(now) : Duration{};
+  if (nap != Duration{}) return {std::min(until, now + nap)};
   sleep(lock, Poller::progress_thread, rings, until);
   return {now};
 }

@@ -116,6 +116,7 @@ class RankDriver {
   Time timer_at_ = kNever;
   Time break_ends_{};  ///< After a pass over a crowd, only a waiter makes another before this.
   CallPace pace_;
+  bool thread_has_work_ = false;
   bool is_job_over_ = false;
 };
 

@@ -42,6 +42,15 @@ TEST_F(Pace, AProgramThatComputesAndThenWaitsNeedsTheThread) {
   EXPECT_TRUE(pace.keeps_calling());
 }
 
+TEST_F(Pace, TheThreadNapsOnlyBesideLongGaps) {
+  call_after(1ms, true);
+  pace.on_leave(now, true);
+  EXPECT_EQ(pace.nap(now + 2ms), 0ms);
+  EXPECT_EQ(pace.nap(now + 1s), 1ms);
+  call_after(3ms);
+  EXPECT_EQ(pace.nap(now), 750us);
+}
+
 TEST_F(Pace, CallsThatMakeNoPassDoNotPutTheThreadOff) {
   call_after(1ms, false, 8);
   pace.on_leave(now, true);
