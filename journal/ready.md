@@ -80,6 +80,10 @@ take under a twentieth of the time since the last. Here the arithmetic grows wit
 
 So 64 KiB is the smallest block that gains, and from 128 KiB it gains fully. On free links blocks of up to 128 KiB still lose 13 to 15%, which is the passes of 32 calls a step and the extra sends.
 
+Lanes first counted one send for each node, since their trains mix targets. Brinewave, which marks every line, then fell from 14.7 steps a second to 11.2 at 4×8 and 256 KiB on free links:
+64 parts a step, each cut into datagrams of 4 KiB and read by eight lanes. Even with one rank a node, 32 parts of 32 KiB took it from 53 to 38, and 8 parts cost nothing that showed.
+So lanes count targets too, and get at most one part a millisecond.
+
 An earlier trial had found no gain at 64 KiB. Its shaper let 256 KiB pass at once, which is all that a node sent, so there was no link time to hide. The table's shaper passes 66 KiB.
 
 ## MPI's started calls under the preload

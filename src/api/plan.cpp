@@ -45,7 +45,7 @@ class Plan::State {
     planning.raised = schedule_.driver() == Driver::ranks ? 1 : 0;
     if (team_->step(Team::State::Turn(*team_), planning, nullptr).raised != 0)
       schedule_.leave_to_ranks();
-    pace_ = SlabPace(schedule_.sent_bytes(), count_sends());
+    pace_ = SlabPace(schedule_.sent_bytes(), count_remote_targets(), schedule_.driver());
     vote_.id.context = team_->child_context();
     Session::Call(session_, Session::Call::Finishing{})
         .steps()
@@ -130,13 +130,9 @@ class Plan::State {
   bool is_unwound() const { return std::uncaught_exceptions() > exceptions_at_start_; }
   std::uint64_t next_step() const { return is_started() ? steps_ : steps_ + 1; }
 
-  /// For one small part of all blocks. A lane's train serves all targets on a node.
-  int count_sends() const {
-    const Membership& team = *team_->membership();
+  int count_remote_targets() const {
     const auto has_block = [&](int target) { return schedule_.send().block(target).bytes != 0; };
-    const auto targets = static_cast<int>(std::ranges::count_if(team.remote(), has_block));
-    const bool shares_trains = schedule_.driver() == Driver::lanes && !schedule_.is_shared();
-    return shares_trains ? std::min(targets, team.nodes() - 1) : targets;
+    return static_cast<int>(std::ranges::count_if(team_->membership()->remote(), has_block));
   }
 
   using Serials = std::array<std::uint64_t, 2>;

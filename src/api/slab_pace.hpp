@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/block_part.hpp"
+#include "base/driver.hpp"
 #include "base/time.hpp"
 
 namespace landfall {
@@ -10,8 +11,9 @@ namespace landfall {
 class SlabPace {
  public:
   SlabPace() = default;
-  /// Each part of a step's `bytes` takes at least so many `sends`.
-  SlabPace(std::uint64_t bytes, int sends) : bytes_(bytes), sends_(sends) {}
+  /// A step has so many `bytes` for so many `targets` on other nodes.
+  SlabPace(std::uint64_t bytes, int targets, Driver driver)
+      : bytes_(bytes), sends_(targets), is_of_lanes_(driver == Driver::lanes) {}
 
   void begin_step(Time now) {
     sent_ = {};
@@ -19,7 +21,7 @@ class SlabPace {
   }
   /// True if sent() has risen to `ready`.
   bool advance(Fraction ready, Time now) {
-    if (!(sent_ < ready)) return false;
+    if (!(sent_ < ready) || (is_of_lanes_ && now - sent_at_ < kTimePerOrder)) return false;
     const bool fills_sends = ready.of(bytes_) - sent_.of(bytes_) >= sends_ * kLeastBytesPerSend;
     if (!fills_sends && now - sent_at_ < sends_ * kTimePerSend) return false;
     sent_ = ready;
@@ -34,9 +36,12 @@ class SlabPace {
   static constexpr std::uint64_t kLeastBytesPerSend = 32 << 10;
   /// A send costs its two ends about 15 us whatever its size, which is a twentieth of this.
   static constexpr Duration kTimePerSend = std::chrono::microseconds(300);
+  /// A part takes a lane 0.1 to 0.2 ms from the core on which the rank computes.
+  static constexpr Duration kTimePerOrder = std::chrono::milliseconds(1);
 
   std::uint64_t bytes_ = 0;
   int sends_ = 0;
+  bool is_of_lanes_ = false;
   Fraction sent_;
   Time sent_at_;
 };

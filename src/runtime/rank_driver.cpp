@@ -30,7 +30,7 @@ constexpr Duration kLongestBreak = std::chrono::milliseconds(25);
 /// Calls in a burst share one turn of the lane.
 constexpr Duration kLeastBetweenWays = std::chrono::microseconds(20);
 /// One that has only arrivals to take can wait for longer.
-constexpr Duration kUsualBetweenWays = std::chrono::microseconds(250);
+constexpr Duration kUsualBetweenWays = std::chrono::microseconds(500);
 
 thread_local Spinner spinner;
 

@@ -71,7 +71,7 @@ TEST(Ready, OnlyMarkedElementsLeave) {
         for (int done = 1; done <= slabs; ++done) {
           it.fill(step, count * (done - 1) / slabs, count * done / slabs);
           done < slabs ? it.plan.ready(done, slabs) : it.plan.start();
-          if (done == 2) std::this_thread::sleep_for(milliseconds(1));
+          if (done % 2 == 1) std::this_thread::sleep_for(milliseconds(2));
         }
         it.plan.wait();
         EXPECT_EQ(it.count_wrong(step), 0);
@@ -86,6 +86,8 @@ TEST(Ready, TheMarkedShareLandsWithoutFurtherCalls) {
   for (const bool is_private : {false, true}) {
     Slabs it(job, 40'000, is_private, false);
     it.fill(1, 0, it.count);
+    it.plan.release();
+    std::this_thread::sleep_for(milliseconds(2));  // A part that follows sooner may be kept back.
     for (int call = 0; call < 50; ++call) it.plan.ready(0, 4);  // The progress thread withdraws.
     it.plan.ready(3, 4);
     EXPECT_TRUE(eventually([&] { return it.has_landed(stranger, 1, 29'999); }));
@@ -107,6 +109,7 @@ TEST(Ready, AnEarlierGetLandsFirstAndALaterIsRefused) {
   std::ranges::fill(it.send, kUnwritten);
   it.plan.release();
   job.world().barrier();
+  std::this_thread::sleep_for(milliseconds(2));  // So that the first part is not kept back.
   job.start_get(it.send, shown.data(), stranger);
   it.plan.ready(1, 2);
   EXPECT_TRUE(fails(Code::invalid_argument, "`destination` lies in the `send` of a plan",
@@ -151,6 +154,8 @@ TEST(Ready, ADestroyedPlanTakesItsSlabsBack) {
   TestJob job;
   for (const bool is_private : {false, true}) {
     Slabs it(job, 40'000, is_private, false);
+    it.plan.release();
+    std::this_thread::sleep_for(milliseconds(2));
     it.plan.ready(9, 10);
     if (job.rank() % 3 == 0) {
       it.plan.start();
