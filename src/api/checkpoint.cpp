@@ -23,6 +23,19 @@ Checkpoints& prepare(Job& job, Team::State& world, Operation call) {
   return *session.checkpoints;
 }
 
+/// A restore writes its arrays by plain copies, which no step's region would refuse.
+void check_not_in_a_step(Session& session, std::span<const std::span<std::byte>> arrays) {
+  const Session::Call call(session);
+  for (std::size_t index = 0; index < arrays.size(); ++index) {
+    const Side whole{{0, 1, {0, arrays[index].size()}, 0}, {}};
+    if (!call.steps().uses(Footprint(whole, arrays[index].data()))) continue;
+    throw Error(
+        Code::invalid_argument,
+        fmt::format("restore: array {} of {} overlaps a buffer of a released or started plan",
+                    index + 1, arrays.size()));
+  }
+}
+
 /// Before the checkpoint's first step, so that no rank can confirm it, and a hook may make steps of
 /// its own. A failure ends the job, since the buffer may be gone, and only a restart writes it
 /// again.
@@ -148,6 +161,7 @@ std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::b
   Team::State& world = *world_.state_;
   const std::optional<std::uint64_t> step = world.run_whole([&] {
     GivenParts given = describe_arrays("restore", arrays, forms, names, size());
+    check_not_in_a_step(*session_, arrays);
     return prepare(*this, world, Operation::restore).restore(std::move(given));
   });
   keep_output(*this, *session_, "", [&] {

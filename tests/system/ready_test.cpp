@@ -139,6 +139,9 @@ TEST(Ready, MisuseIsRefusedAndChangesNothing) {
   EXPECT_TRUE(refuses(INT_MAX - 2, INT_MAX - 1, "is less than"));
   EXPECT_TRUE(fails(Code::invalid_argument, "`receive` overlaps", [&] { back.release(); }));
   EXPECT_TRUE(fails(Code::invalid_argument, "`send` overlaps", [&] { back.ready(1, 2); }));
+  for (Words buffer : {it.send, it.receive})
+    EXPECT_TRUE(fails(Code::invalid_argument, "restore: array 1 of 1 overlaps",
+                      [&] { job.restore(buffer); }));
   it.plan.start();
   EXPECT_TRUE(refuses(1, 2, "the plan is started"));
   it.plan.wait();
