@@ -9,6 +9,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 
 | Entry | Bug |
 |---|---|
+| [file-under-a-free-name-keeps-lost-records](file-under-a-free-name-keeps-lost-records.md) | A file that a restart does not open again keeps the lost attempt's records |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
 | [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocked a PE's last flush |
@@ -96,6 +97,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |
 | [power-cut-fills-output-with-zeros](power-cut-fills-output-with-zeros.md) | A power cut filled output with zeros |
+| [remove-output-follows-links](remove-output-follows-links.md) | `remove_output` removed what a symbolic link pointed to |
 | [restart-leaves-hole-in-ofstream](restart-leaves-hole-in-ofstream.md) | A restart left a hole in a `std::ofstream` |
 | [output-lost-before-join-is-not-seen](output-lost-before-join-is-not-seen.md) | A checkpoint does not see output that a runtime dropped before the join |
 | [cout-without-badbit-hides-lost-output](cout-without-badbit-hides-lost-output.md) | A parted `std::cout` can lose output without becoming bad |

@@ -25,6 +25,16 @@ fs::path resolve(std::string_view call, std::string_view path, bool must_exist) 
   return whole.has_filename() ? whole : whole.parent_path();
 }
 
+/// `rm` and `mv` act on a link itself, but a file is registered by what links point to.
+fs::path resolve_unlinked(std::string_view call, std::string_view path) {
+  fs::path last = path;
+  while (last.has_relative_path() && (!last.has_filename() || last.filename() == "."))
+    last = last.parent_path();
+  if (std::error_code missing; fs::is_symlink(last, missing))
+    reject(call, last.native() + " is a symbolic link. Name what it points to, if that is meant");
+  return resolve(call, path, false);
+}
+
 void add(Job& job, Session& session, const fs::path& path, std::optional<OutputWriter> writer) {
   job.check();
   if (std::error_code missing; fs::is_directory(path, missing))
@@ -101,11 +111,11 @@ void Job::register_uncut_output(std::string_view path, std::function<void()> flu
 
 void Job::rename_output(std::string_view from, std::string_view to) {
   const std::string_view call = "rename_output";
-  move(*this, *session_, call, resolve(call, from, false), resolve(call, to, false));
+  move(*this, *session_, call, resolve_unlinked(call, from), resolve_unlinked(call, to));
 }
 
 void Job::remove_output(std::string_view path) {
-  move(*this, *session_, "remove_output", resolve("remove_output", path, false), {});
+  move(*this, *session_, "remove_output", resolve_unlinked("remove_output", path), {});
 }
 
 void Job::waive_output(std::string_view path) {

@@ -209,7 +209,7 @@ void refuse_written(const fs::path& path) {
       Code::mismatch,
       fmt::format("has registered {} after writing to it, or has written before its restore, so a "
                   "restart could lose or repeat those bytes. Write only after both calls, even a "
-                  "header. A file that is written whole needs no registering",
+                  "header. A file that is written whole needs no registering, unless it is renamed",
                   path.native()));
 }
 

@@ -345,7 +345,13 @@ class OwnRenames(OutputTest):
 
     def test_a_bad_call_changes_nothing(self):
         (self.folder / "folder").mkdir()
+        (self.folder / "link").symlink_to("out")
+        (self.folder / "latest").symlink_to("folder")
         for steps, cause in (
+                ("restore remove_output=link", "is a symbolic link"),
+                ("restore remove_output=latest/", "is a symbolic link"),
+                ("restore rename_output=link:old", "is a symbolic link"),
+                ("restore rename_output=out:link", "is a symbolic link"),
                 ("rename_output=out:old", "must come after the restore"),
                 ("restore rename_output=none:old", "cannot find"),
                 ("restore rename_output=out:none/old", "cannot find"),
