@@ -168,12 +168,26 @@ class HaloPlan::State {
                     phase_ == Phase::started ? "started; wait for it first" : "already released"));
   }
 
+  void check_margins_free(const Session::Call& call) const {
+    const auto is_shared = [&](Bytes array) {
+      return call.steps().needs(extent_of(array)) || call.halos().uses(extent_of(array));
+    };
+    const auto is_taken = [&](const Footprint& cells) {
+      return call.steps().uses(cells) || call.halos().fills(cells);
+    };
+    if (std::ranges::none_of(arrays_, is_shared) || !exchange_->any_margin(arrays_, is_taken))
+      return;
+    throw Error(Code::invalid_argument,
+                "halo: a released or started plan or halo uses cells that this one would fill");
+  }
+
   void open(Session::Call& call) {
     for (std::size_t i = 0; i < arrays_.size(); ++i) {
       if (allocations_[i] != 0 && allocation_of(arrays_[i]) != allocations_[i])
         throw Error(Code::invalid_argument, "an array of this halo has been freed");
     }
     call.flush_all();
+    check_margins_free(call);
     call.halos().release(*exchange_, arrays_);
     phase_ = Phase::released;
   }

@@ -45,6 +45,10 @@ std::optional<int> leaving_member(const Session& session, const Membership& team
 Request::Request(Session& session, Session::Call& call, const Membership& team,
                  const VoteHeader& vote, const Schedule* schedule)
     : session_(session), team_(team), step_(call.aborting_without_heap([&]() -> Step& {
+        if (schedule != nullptr && call.halos().fills(schedule->writes())) {
+          throw Error(Code::invalid_argument,
+                      "`receive` overlaps the margins of a released or started halo");
+        }
         return call.steps().open(vote, schedule);
       })) {}
 

@@ -167,6 +167,17 @@ bool HaloExchange::uses(const Extent& addresses) const {
                              [&](Bytes each) { return overlap(extent_of(each), addresses); });
 }
 
+bool HaloExchange::any_margin(ScatteredBlock::Arrays arrays,
+                              const std::function<bool(const Footprint&)>& test) const {
+  const auto in_link = [&](const Link& link) { return link.receive.any_section(arrays, test); };
+  return std::ranges::any_of(local_, in_link) || std::ranges::any_of(remote_, in_link);
+}
+
+bool HaloExchange::fills(const Footprint& footprint) const {
+  return uses(footprint.hull()) &&
+         any_margin(arrays_, [&](const Footprint& cells) { return cells.overlaps(footprint); });
+}
+
 bool HaloExchange::moves_blocks() const {
   for (std::uint64_t step = closed_ + 1; step <= written_; ++step) {
     if (parts_.transport.blocks_out(region(step)).on_their_way) return true;

@@ -44,6 +44,10 @@ class HaloExchange final : private Region {
   /// For one that is not started, or once the node has halted. It no longer touches the arrays.
   void retire();
 
+  /// Whether `test` holds for any of the cells that a step would fill in `arrays`.
+  bool any_margin(ScatteredBlock::Arrays arrays,
+                  const std::function<bool(const Footprint&)>& test) const;
+
   bool is_idle() const { return state_ == State::idle; }
   bool is_started() const { return state_ == State::started; }
   bool is_retired() const { return state_ == State::retired; }
@@ -55,6 +59,7 @@ class HaloExchange final : private Region {
   bool finish();
   bool needs_socket() const { return !remote_.empty(); }
   bool uses(const Extent& addresses) const;
+  bool fills(const Footprint& footprint) const;
   bool moves_blocks() const;
   std::uint64_t open_regions() const { return opened_ - closed_; }
   /// For one that is retired. True, and closes all, once no neighbour needs its copies.

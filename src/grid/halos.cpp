@@ -42,6 +42,10 @@ bool Halos::uses(const Extent& addresses) const {
   return std::ranges::any_of(active_, [&](const auto& each) { return each->uses(addresses); });
 }
 
+bool Halos::fills(const Footprint& footprint) const {
+  return std::ranges::any_of(active_, [&](const auto& each) { return each->fills(footprint); });
+}
+
 bool Halos::moves_blocks() const { return std::ranges::any_of(all_, &HaloExchange::moves_blocks); }
 
 std::uint64_t Halos::open_regions() const {

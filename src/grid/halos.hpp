@@ -30,6 +30,8 @@ class Halos {
   bool needs_socket() const;
   /// Whether a released or started halo reads or writes any of these addresses.
   bool uses(const Extent& addresses) const;
+  /// Whether one of them has yet to write any of these.
+  bool fills(const Footprint& footprint) const;
   /// Whether a block is on its way that waits for no rank's program.
   bool moves_blocks() const;
   /// A step's region outlasts it, until the next has shown that its blocks have arrived.

@@ -22,12 +22,13 @@ void ScatteredBlock::add(std::size_t array, Section section, std::uint64_t eleme
   Packing packing(element_bytes);
   packing.add(std::move(section));
   const std::uint64_t end = bytes() + packing.bytes();
-  parts_.push_back({array, std::move(packing), end});
+  parts_.push_back({array, {{}, {}, std::move(packing)}, end});
 }
 
 void ScatteredBlock::pack(Arrays arrays, std::byte* packed, bool is_bulk) const {
   for (std::uint64_t start = 0; const Part& part : parts_) {
-    part.packing.pack(arrays[part.array].data(), 0, {packed + start, part.end - start}, is_bulk);
+    part.side.packing.pack(arrays[part.array].data(), 0, {packed + start, part.end - start},
+                           is_bulk);
     start = part.end;
   }
 }
@@ -37,10 +38,17 @@ void ScatteredBlock::unpack(Bytes packed, std::uint64_t offset, Arrays arrays) c
        part != parts_.end() && !packed.empty(); ++part) {
     const std::uint64_t left = part->end - offset;
     const Bytes piece = packed.first(std::min<std::uint64_t>(left, packed.size()));
-    part->packing.unpack(piece, part->packing.bytes() - left, arrays[part->array].data());
+    part->side.packing.unpack(piece, part->side.packing.bytes() - left, arrays[part->array].data());
     packed = packed.subspan(piece.size());
     offset += piece.size();
   }
+}
+
+bool ScatteredBlock::any_section(Arrays arrays,
+                                 const std::function<bool(const Footprint&)>& test) const {
+  return std::ranges::any_of(parts_, [&](const Part& part) {
+    return test(Footprint(part.side, arrays[part.array].data()));
+  });
 }
 
 }  // namespace landfall

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "collective/packing.hpp"
+#include <functional>
+
+#include "collective/footprint.hpp"
 
 namespace landfall {
 
@@ -17,11 +19,13 @@ class ScatteredBlock {
   void pack(Arrays arrays, std::byte* packed, bool is_bulk) const;
   /// Takes the block's bytes from `offset` on, and ignores any beyond its end.
   void unpack(Bytes packed, std::uint64_t offset, Arrays arrays) const;
+  /// Whether `test` holds for the addresses of any of its sections.
+  bool any_section(Arrays arrays, const std::function<bool(const Footprint&)>& test) const;
 
  private:
   struct Part {
     std::size_t array;
-    Packing packing;
+    Side side;          ///< Only its packing is used.
     std::uint64_t end;  ///< In the block.
   };
 

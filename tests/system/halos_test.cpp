@@ -171,6 +171,32 @@ TEST(Halos, WhatDoesNotFitIsRefused) {
   expect_working(job.world());
 }
 
+TEST(Halos, OthersMayShareAnArrayButNotItsMargins) {
+  TestJob job;
+  const Team& world = job.world();
+  std::array<int, 9> cells{};
+  const auto grid = Decomposition::even(world, {job.size(), 1});
+  const GridArray array = grid_array(cells, {.margins = 1});
+  HaloPlan along(grid, {array}, {.widths = {1, 0}, .periodic = true});
+  HaloPlan across(grid, {array}, {.widths = {0, 1}, .periodic = true});
+  HaloPlan around(grid, {array}, {.widths = 1, .periodic = true});
+  const std::span own = std::span(cells).subspan(4, 1);
+  const std::span above = std::span(cells).subspan(1, 1);
+  const std::vector<int> blocks(job.size(), 7);
+  Plan into_margin = world.plan(make_exchange(Pattern::scatter, blocks, above));
+
+  along.release();
+  across.release();
+  EXPECT_TRUE(fails(Code::invalid_argument, "would fill", [&] { around.run(); }));
+  EXPECT_TRUE(fails(Code::invalid_argument, "the margins of", [&] { into_margin.release(); }));
+  world.scatter(blocks, own, 0);
+  along.run();
+  into_margin.release();
+  EXPECT_TRUE(fails(Code::invalid_argument, "would fill", [&] { along.release(); }));
+  across.run();
+  EXPECT_EQ(cells, (std::array{0, 7, 0, 7, 7, 7, 0, 7, 0}));
+}
+
 TEST(StrandedHalo, ANeighbourThatLeavesEndsTheJob) {
   Job job(bootstrap());
   const Team team = job.world().split(job.rank() == 0 ? 0 : 1, 0).value();
