@@ -26,10 +26,8 @@ bool OrderReader::ReceiveArea::write(std::uint32_t source, std::uint64_t offset,
   const std::uint64_t place = block.offset - order_.hull.offset + offset;
   if (order_.is_ordinary) {
     reader_.ordinary_.write(local_, block.offset + offset, bytes);
-  } else if (order_.is_bulk) {
-    stream_copy(hull_ + place, bytes);
   } else {
-    std::memcpy(hull_ + place, bytes.data(), bytes.size());
+    copy_piece(hull_ + place, bytes, order_.is_bulk);
   }
   if (std::exchange(unreported_, unreported_ + bytes.size()) == 0) reader_.written_.push_back(this);
   return true;
