@@ -112,3 +112,26 @@ What is left on free links is a vote for each chunk.
 | MPI | 51.8, 54.6 | 32.5, 34.2 | 37.5, 40.8 |
 
 It helps the one program that is already well ahead of MPI, and slows one that waits for its first chunk: steps share the link, and a vote beside data needs a confirmation. So it is left out.
+
+## At size
+
+[The manual](../docs/performance.md#overlap) has the runs of a quiet 32-core machine. At 8×4 `ready` hides 195 ms of the links' 313, where the prototype hid 75 of 188 on another machine.
+The rest is no waiting for links: with links four times as fast the step takes 387 ms against 413. A rank's core must carry 29 MB each way, which takes it about 80 ms in a blocking step too, and the
+bridge's work runs on the same cores. So no overlap can get under arithmetic plus that, 375 ms. MPI by hand pays about 55 ms for the same bytes, which is its lead of 7%.
+Slabs take 9 ms there, so the progress thread does 53 ms of that work. Lanes on private memory took 434 ms, probably because they sleep once the link is the limit.
+
+Eight plans in chunks take 57.1 ms at 4×2, which is 1.47 times blocking MPI. On private memory `ready` took 47.6, but that layout leaves the lanes cores of their own.
+
+Behind queues of 256 KiB we had aimed at 1.3 times MPI by hand, which had taken 55 to 156 ms in earlier runs. Here it took 52.3 to 53.3, and we 53.0 to 53.1. The link alone needs 50, so there was nothing to gain.
+
+## NAS FT
+
+The port is not in the repository. It replaces the loop over iterations by about 80 lines: for each plane of the pencil along z it calls `lf_plan_ready`, evolves, transforms and packs, and after `lf_plan_wait` it unpacks and transforms plane by plane.
+The first, forward transform keeps `MPI_Alltoall`. The same loops with `MPI_Alltoall` took 8.7 s on free links, beside the original's 8.2 and 8.5 with `ready`, so the port's own loops are part of its loss there.
+
+## What is left
+
+- Symmetric buffers and plans in place send nothing early. The first must wait for the entry vote. The second could send from its copy, if a source could write before its own region is open.
+- A lane whose link is the limit wakes for every train. It could nap beside a computing rank, as the progress thread does.
+- The least part is fixed. Half of it would serve slow links better, and twice as much free ones.
+- Blocks within a node are copied only after `start()`.
