@@ -44,6 +44,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [large-allreduce](large-allreduce.md) | Why a large reduction does not reduce by node first, and needs no entry vote. | `a64b860` |
 | [all-cores](all-cores.md) | Why a node has a lane for each core, and what makes that harmless on slow links. | `03066f4` |
 | [outside-programs](outside-programs.md) | Why real models computed at half their speed beside Landfall. | |
+| [halos](halos.md) | A halo goes from rank to rank, and the next step's blocks stand for its acknowledgments. | |
 | [layouts](layouts.md) | Strides and boxes are part of a layout, and are packed. | |
 | [slots](slots.md) | A reused slot moves to another chain. | |
 | [engine-or-socket-per-rank](engine-or-socket-per-rank.md) | One engine for each node moves all blocks. | By step-protocol, and that by who-drives |
