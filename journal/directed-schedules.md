@@ -184,41 +184,51 @@ Yet fresh seeds failed as often before as after: 109 and 108 of 400, 104 and 107
 **The decision.** Each range is made longer, and gets its limits from the simulator of `06143585`, before any shift. `tests/sim/size_rate_test.py` lengthens it until two things hold.
 Unchanged code passes each limit 997 times in 1,000. And any rate of failures that the old test caught 19 times in 20 is still caught as often.
 
-A longer range meets rarer late or wrong errors that the old code has too, so those have a second limit, which is sized alike against the old limit of none. A split, a wrong byte or any other violation fails at once, now in 3 to 10 times as many seeds.
-What is given up: one seed that passed may now fail in a lesser way unnoticed. A shift had that effect already.
+A longer range meets rarer late or wrong errors that the old code has too, so the kinds that were seen there have a pattern and a limit of their own, sized alike against the old limit of none. Any other violation fails at once, now in 3 to 10 times as many seeds.
+What is given up: one seed that passed may now show a known bug unnoticed. A shift had that effect already.
 
 | Test | Old limit | New limits | At `06143585` | Rate of the bug that is caught: before, now | Of other failures |
 |---|--:|--:|--:|--:|--:|
 | `lossy_dead_link.late_error` | 1 of 320 | 8 and 10 of 1920 | 2 and 3 | 1.47%, 0.75% | 0.93%, 0.88% |
-| `lossy_verdict.agrees` | 2 of 500 | 6 and 3 of 1500 | 1 and 0 | 1.25%, 0.79% | 0.60%, 0.52% |
+| `lossy_verdict.agrees` | 2 of 500 | 6 and 0 of 1500 | 1 and 0 | 1.25%, 0.79% | Any fails |
 | `shallow_verdict.agrees` | 65 of 163 | 242 and 6 of 652 | 209 and 1 | 46.59%, 40.34% | 1.82%, 1.81% |
 | `shallow_verdict.agrees_further` | 125 of 336 | 658 and 10 of 2016 | 601 and 3 | 41.76%, 34.40% | 0.89%, 0.84% |
 | `choked_verdict.agrees` | 290 of 400 | 1119 and 6 of 1600 | 1068 and 1 | 76.16%, 71.83% | 0.75%, 0.74% |
-| `choked_verdict_200.agrees` | 197 of 200 | 591 and 3 of 600 | 580 and 0 | 99.59%, 99.22% | 1.49%, 1.29% |
+| `choked_verdict_200.agrees` | 197 of 200 | 591 and 0 of 600 | 580 and 0 | 99.59%, 99.22% | Any fails |
 | `choked_verdict_100.agrees` | 200 of 200 | 800 and 6 of 800 | 799 and 1 | 100.00%, 100.00% | 1.49%, 1.47% |
-| `choked_verdict_64.agrees` | 200 of 200 | 600 and 3 of 600 | 600 and 0 | 100.00%, 100.00% | 1.49%, 1.29% |
-| `policed_verdict.agrees` | 125 of 200 | 374 and 3 of 600 | 341 and 0 | 68.21%, 65.62% | 1.49%, 1.29% |
-| `choked_return.agrees` | 42 of 200 | 132 and 3 of 600 | 105 and 0 | 26.30%, 24.96% | 1.49%, 1.29% |
-| `slow_port_faults.late_error` | 1 of 50 | 6 and 3 of 150 | 1 and 0 | 9.14%, 7.74% | 5.82%, 5.09% |
-| `strays_in_turn.late_error` | 3 of 300 | 10 and 3 of 900 | 3 and 0 | 2.56%, 1.88% | 0.99%, 0.86% |
-| `long_path_in_time.late_error` | 16 of 60 | 94 and 3 of 300 | 73 and 0 | 37.64%, 36.03% | 4.87%, 2.56% |
-| `calm_bursts.socket_overflows` | 10 of 50 | 74 and 3 of 300 | 55 and 0 | 31.56%, 29.10% | 5.82%, 2.56% |
-| `returning_engine.cut_ends_at_the_deadline` | 2 of 50 | 8 and 3 of 150 | 2 and 0 | 12.06%, 9.42% | 5.82%, 5.09% |
+| `choked_verdict_64.agrees` | 200 of 200 | 600 and 0 of 600 | 600 and 0 | 100.00%, 100.00% | Any fails |
+| `policed_verdict.agrees` | 125 of 200 | 374 and 0 of 600 | 341 and 0 | 68.21%, 65.62% | Any fails |
+| `choked_return.agrees` | 42 of 200 | 132 and 0 of 600 | 105 and 0 | 26.30%, 24.96% | Any fails |
+| `slow_port_faults.late_error` | 1 of 50 | 6 and 0 of 150 | 1 and 0 | 9.14%, 7.74% | Any fails |
+| `strays_in_turn.late_error` | 3 of 300 | 10 and 0 of 900 | 3 and 0 | 2.56%, 1.88% | Any fails |
+| `long_path_in_time.late_error` | 16 of 60 | 94 and 4 of 300 | 73 and 0 | 37.64%, 36.03% | 4.87%, 3.03% |
+| `calm_bursts.socket_overflows` | 10 of 50 | 74 and 0 of 300 | 55 and 0 | 31.56%, 29.10% | Any fails |
+| `returning_engine.cut_ends_at_the_deadline` | 2 of 50 | 8 and 0 of 150 | 2 and 0 | 12.06%, 9.42% | Any fails |
 | `lossiest_verdict.late_error` | 14 of 80 | 185 and 17 of 800 | 153 and 8 | 26.00%, 25.71% | 3.68%, 3.17% |
-| `unwatched_respites.job_ends` | 6 of 60 | 40 and 3 of 300 | 25 and 0 | 18.79%, 17.00% | 4.87%, 2.56% |
-| `long_lossy_dead_link.late_error` | 40 of 40 | 120 and 3 of 120 | 119 and 0 | 100.00%, 100.00% | 7.22%, 6.33% |
+| `unwatched_respites.job_ends` | 6 of 60 | 40 and 0 of 300 | 25 and 0 | 18.79%, 17.00% | Any fails |
+| `long_lossy_dead_link.late_error` | 40 of 40 | 120 and 0 of 120 | 119 and 0 | 100.00%, 100.00% | Any fails |
 | `pause_hides_queue.job_ends` | 13 of 60 | 170 and 10 of 600 | 141 and 3 | 32.22%, 31.52% | 4.87%, 2.81% |
 | `hidden_queue_cut.late_behind_a_second_queue` | 1 of 124 | 8 and 17 of 1116 | 2 and 8 | 3.77%, 1.29% | 2.39%, 2.28% |
-| `hidden_queue_cut.wrong_node` | 2 of 176 | 16 and 3 of 704 | 7 and 0 | 3.53%, 3.43% | 1.69%, 1.10% |
-| `hidden_queue_pause.job_ends` | 2 of 450 | 8 and 3 of 1350 | 2 and 0 | 1.39%, 1.07% | 0.66%, 0.57% |
-| `hidden_vote.agrees` | 14 of 60 | 45 and 3 of 180 | 30 and 0 | 34.05%, 30.88% | 4.87%, 4.25% |
-| `hidden_vote_of_many.agrees` | 32 of 60 | 93 and 3 of 180 | 75 and 0 | 64.44%, 58.02% | 4.87%, 4.25% |
-| `hidden_verdict.agrees` | 27 of 55 | 214 and 3 of 385 | 187 and 0 | 60.91%, 59.84% | 5.30%, 2.00% |
-| `choked_verdict_200.wrong_node_within_16_s` | 4 of 200 | 34 and 3 of 1000 | 20 and 0 | 4.52%, 4.50% | 1.49%, 0.77% |
-| `shallow_verdict.takes_over_7_s` | 2 of 500 | 13 and 3 of 2000 | 5 and 0 | 1.25%, 1.03% | 0.60%, 0.39% |
+| `hidden_queue_cut.wrong_node` | 2 of 176 | 16 and 0 of 704 | 7 and 0 | 3.53%, 3.43% | Any fails |
+| `hidden_queue_pause.job_ends` | 2 of 450 | 8 and 1 of 1350 | 2 and 0 | 1.39%, 1.07% | 0.66%, 0.35% |
+| `hidden_vote.agrees` | 14 of 60 | 45 and 0 of 180 | 30 and 0 | 34.05%, 30.88% | Any fails |
+| `hidden_vote_of_many.agrees` | 32 of 60 | 93 and 0 of 180 | 75 and 0 | 64.44%, 58.02% | Any fails |
+| `hidden_verdict.agrees` | 27 of 55 | 214 and 0 of 385 | 187 and 0 | 60.91%, 59.84% | Any fails |
+| `choked_verdict_200.wrong_node_within_16_s` | 4 of 200 | 34 and 0 of 1000 | 20 and 0 | 4.52%, 4.50% | Any fails |
+| `shallow_verdict.takes_over_7_s` | 2 of 500 | 13 and 0 of 2000 | 5 and 0 | 1.25%, 1.03% | Any fails |
 | `lossy_dead_link.slow_step_taken_for_hang` | 2 of 319 | 13 and 8 of 1595 | 5 and 2 | 1.96%, 1.29% | 0.93%, 0.90% |
-| `cards_and_faults.link_taken_for_needed` | 1 of 300 | 6 and 3 of 900 | 1 and 0 | 1.57%, 1.31% | 0.99%, 0.86% |
+| `cards_and_faults.link_taken_for_needed` | 1 of 300 | 6 and 0 of 900 | 1 and 0 | 1.57%, 1.31% | Any fails |
 
 The patterns of `lossy_dead_link.slow_step_taken_for_hang` and `cards_and_faults.link_taken_for_needed` named the times of one schedule, and now name the kind of violation.
 `links_in_overload` 1300001107 is again [taken for a hang](bugs/judges-fault-lawful-schedules.md), and is held like the other such seeds: as an expected failure, and as a replay with `--crawl`.
 Its job takes 116 s where it took 69, and 300 seeds around it send 3% more datagrams.
+
+### The review
+
+An independent reviewer (a model) reproduced the rates, and found the old limits wrong, with up to 42% of false alarms. It refused the first draft, whose second limit took any late or needless error and any hang.
+A hang also ended a schedule before agreement and areas were judged. They now are, and `lossy_dead_link` is played with `--crawl` too. It also named two seeds that had become worse:
+
+| Seed | Now | Finding |
+|---|---|---|
+| `hidden_queue_pause` 885 | It is taken for a hang. | It ends with `--crawl`, and breaks nothing. 1 of 4,000 fresh seeds does that, before and after. |
+| `long_path_in_time` 5 | Its error is 7.03 s late, and was 5.85. | Of 2,000 seeds, 4 were 6 to 10 s late before, and 5 are now. |

@@ -84,6 +84,15 @@ TEST(Units, LongListsAreCutShort) {
   EXPECT_EQ(format_ranges({0, 2, 3, 6, 8, 9}, 2), "0,2-3 and 3 more");
 }
 
+TEST(Settings, ARadixThatIsGivenIsAtLeastTwo) {
+  Settings settings = settings_from_environment();
+  const SettingSpec& radix = *std::ranges::find_if(setting_specs(), [](const SettingSpec& spec) {
+    return spec.variable == std::string("LANDFALL_RADIX");
+  });
+  EXPECT_THROW(radix.apply(settings, "0"), Error);
+  EXPECT_THROW(radix.apply(settings, "1"), Error);
+}
+
 RC_GTEST_PROP(Settings, AnyTextIsTakenOrRejectedAsAnArgument, ()) {
   const std::vector<std::string> words{"0",  "1",    "99999999999", ".",    "e",  "-",
                                        ",",  "=",    "%",           " ",    "k",  "G",

@@ -313,6 +313,22 @@ class OwnRenames(OutputTest):
                         "put it back", self.ADVICE, restarts=1)
         self.assertEqual(self.read("old"), series(150))
 
+    def test_also_while_it_is_open(self):
+        for kind in "a", "uncut":
+            with self.subTest(kind):
+                self.is_refused(f"restore open={kind}:{kind} register put=1 save rename=old kill",
+                                "put it back", self.ADVICE, restarts=1)
+                self.assertEqual(self.read("old"), "1\n")
+
+    def test_a_job_that_cannot_restart_fails_at_a_restore_after_a_rename(self):
+        for rename, cause in (("close rename_output=out:old", "only a restart can undo"),
+                              ("rename=old", "put it back")):
+            with self.subTest(rename):
+                self.fails(self.model(f"open=a:out register run_to=150 {rename} open=a:out "
+                                      "register put=new restore", ""), cause)
+                self.assertEqual(self.read("old"), series(150))
+                (self.folder / "out").unlink()
+
     def test_no_other_file_passes_for_one_that_is_gone(self):
         for name, replace in ("a", "remove=a open=a:a"), ("w", "open=w:w"):
             with self.subTest(replace):
@@ -360,6 +376,7 @@ class OwnRenames(OutputTest):
                 ("restore rename_output=out:.landfall", "Landfall's own"),
                 ("restore remove_output=.", "holds the working folder"),
                 ("restore open=a:out@0 register@0 remove_output=out@0", "Close it first"),
+                ("restore open=a:out@0 register@0 rename_output=out:old@0", "Close it first"),
                 ("restore open=a:out@0 register@0 close barrier remove_output=out@1",
                  "belongs to rank 0")):
             with self.subTest(steps):

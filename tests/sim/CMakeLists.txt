@@ -30,19 +30,18 @@ function(add_replay suite name)
   set_tests_properties(sim.${suite}.${name} PROPERTIES LABELS "sim;no-tsan" TIMEOUT 900)
 endfunction()
 
-# Runs `count` seeds from `first`. Up to `most` are expected to fail as `known` says, and up to `others` by another
-# late, wrong or needless error. Such a test outlasts a shift of the schedules. size_rate_test.py gives its figures.
-function(add_known_rate suite name first count most others known)
+# Runs `count` seeds from `first`. Up to `most` are expected to fail as `known` says, up to `most_rare` as `rare` says,
+# and none in any other way. size_rate_test.py gives figures that outlast a shift of the schedules.
+function(add_known_bugs suite name first count most known most_rare rare)
   add_test(NAME sim.${suite}.${name}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect-only ${most} ${others} "${known}" $<TARGET_FILE:simulate> ${suite}
-                   --first ${first} --count ${count} --jobs 1 --stop-after ${count} ${ARGN})
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect-only ${most} "${known}" ${most_rare} "${rare}"
+                   $<TARGET_FILE:simulate> ${suite} --first ${first} --count ${count} --jobs 1 --stop-after ${count} ${ARGN})
   set_tests_properties(sim.${suite}.${name} PROPERTIES
                        LABELS "sim;no-sanitizer" SKIP_RETURN_CODE 77 TIMEOUT 900)
 endfunction()
 
-# The same for seeds of which none fails in another way.
 function(add_known_bug suite name first count most known)
-  add_known_rate(${suite} ${name} ${first} ${count} ${most} 0 "${known}" ${ARGN})
+  add_known_bugs(${suite} ${name} ${first} ${count} ${most} "${known}" 0 "nothing" ${ARGN})
 endfunction()
 
 add_simulation(large 4 1)
@@ -226,48 +225,58 @@ add_simulation(slow_silence 1 600)
 add_simulation(lossy_confirmation_20 1 500)
 set_property(TEST sim.slow_silence.1 sim.lossy_confirmation_20.1
              APPEND PROPERTY LABELS no-sanitizer)
-add_known_rate(lossy_dead_link late_error 680 1920 8 10 "${late} [56][.]")
-add_known_rate(lossy_verdict agrees 0 1500 6 3 "${by} 0[.][01]")
+add_known_bugs(lossy_dead_link late_error 680 1920 8 "${late} [56][.]"
+               10 "P4: the job hangs since")
+add_known_bug(lossy_verdict agrees 0 1500 6 "${by} 0[.][01]")
 # Nearly every error is late behind these ports, but no step is split.
-add_known_rate(shallow_verdict agrees 0 652 242 6 "${late} [56][.]")
+add_known_bugs(shallow_verdict agrees 0 652 242 "${late} [56][.]"
+               6 "${late} 7[.][0-5]")
 add_known_bug(shallow_verdict latest_agrees 163 1 1 "${late} 7[.][0-5]")
-add_known_rate(shallow_verdict agrees_further 164 2016 658 10 "${late} [56][.]")
-add_known_rate(choked_verdict agrees 0 1600 1119 6 "${late} [56][.]")
-add_known_rate(choked_verdict_200 agrees 0 600 591 3 "${late} [5-9][.]")
-add_known_rate(choked_verdict_100 agrees 0 800 800 6 "${late} ([5-9]|1[01])[.]")
-add_known_rate(choked_verdict_64 agrees 0 600 600 3 "${late} ([5-9]|1[0-3])[.]")
-add_known_rate(policed_verdict agrees 0 600 374 3 "${late} ([5-9]|1[01])[.]")
-add_known_rate(choked_return agrees 0 600 132 3 "${late} [5-7][.]")
+add_known_bugs(shallow_verdict agrees_further 164 2016 658 "${late} [56][.]"
+               10 "${late} 7[.][0-5]")
+add_known_bugs(choked_verdict agrees 0 1600 1119 "${late} [56][.]"
+               6 "${late} 7[.][0-5]")
+add_known_bug(choked_verdict_200 agrees 0 600 591 "${late} [5-9][.]")
+add_known_bugs(choked_verdict_100 agrees 0 800 800 "${late} ([5-9]|1[01])[.]"
+               6 "${wrong} has not answered")
+add_known_bug(choked_verdict_64 agrees 0 600 600 "${late} ([5-9]|1[0-3])[.]")
+add_known_bug(policed_verdict agrees 0 600 374 "${late} ([5-9]|1[01])[.]")
+add_known_bug(choked_return agrees 0 600 132 "${late} [5-7][.]")
 add_known_bug(shallow_verdict starved_member_is_no_latecomer 3300000083 1 1 "${late} 5[.]")
-add_known_rate(slow_port_faults late_error 1500000220 150 6 3 "${by} 0[.]")
+add_known_bug(slow_port_faults late_error 1500000220 150 6 "${by} 0[.]")
 add_known_bug(dying_in_overflow late_error 170 1 1 "${by} 0[.][0-5]")
-add_known_rate(strays_in_turn late_error 0 900 10 3 "${by} 0[.]")
-add_known_rate(long_path_in_time late_error 0 300 94 3 "${by} [0-5][.]")
+add_known_bug(strays_in_turn late_error 0 900 10 "${by} 0[.]")
+add_known_bugs(long_path_in_time late_error 0 300 94 "${by} [0-5][.]"
+               4 "${by} [6-9][.]")
 add_known_bug(long_path paused_rank_is_not_named 1600002194 1 1 "${wrong} has gone unheard")
 add_known_bug(queued_vote_lost_node late_error 7800716 1 1 "${by} [01][.]")
 add_known_bug(shallow_port job_ends 3300000049 1 1 "${ends} has not answered")
-add_known_rate(calm_bursts socket_overflows 0 300 74 3
+add_known_bug(calm_bursts socket_overflows 0 300 74
               "(1?[0-9]{2} of [0-9]{4}|[1-3][0-9]{2} of [0-9]{5}) datagrams were resent without loss, and [1-9]")
-add_known_rate(returning_engine cut_ends_at_the_deadline 1375 150 8 3 "${by} .* took 5[.]0[0-3]")
-add_known_rate(lossiest_verdict late_error 0 800 185 17 "${by} .* took 5[.][0-3]")
+add_known_bug(returning_engine cut_ends_at_the_deadline 1375 150 8 "${by} .* took 5[.]0[0-3]")
+add_known_bugs(lossiest_verdict late_error 0 800 185 "${by} .* took 5[.][0-3]"
+               17 "${by} .* took 5[.][4-7]")
 add_known_bug(sparse_queue job_ends 0 10 10 "${ends} (is cut off|has been silent)")
-add_known_rate(unwatched_respites job_ends 0 300 40 3 "${ends} has not answered")
+add_known_bug(unwatched_respites job_ends 0 300 40 "${ends} has not answered")
 add_known_bug(distant_spent_vote job_ends 0 10 10 "${ends} has not answered")
-add_known_rate(long_lossy_dead_link late_error 0 120 120 3 "${by} .* took ([6-9]|1[01])[.]")
+add_known_bug(long_lossy_dead_link late_error 0 120 120 "${by} .* took ([6-9]|1[01])[.]")
 add_known_bug(short_queue_resends too_many 0 2 2 "[1-6][0-9]{4} of 1[0-9]{5} datagrams were resent without loss")
-add_known_rate(pause_hides_queue job_ends 0 600 170 10 "${ends} has been silent")
+add_known_bugs(pause_hides_queue job_ends 0 600 170 "${ends} has been silent"
+               10 "${ends} (is cut off|has gone unheard)")
 add_known_bug(queued_vote_lost_node wrong_node 7800021 1 1 "${wrong} is cut off")
-add_known_rate(hidden_queue_cut late_behind_a_second_queue 0 1116 8 17 "${by} 0[.]")
-add_known_rate(hidden_queue_cut wrong_node 124 704 16 3 "${wrong} is cut off")
+add_known_bugs(hidden_queue_cut late_behind_a_second_queue 0 1116 8 "${by} 0[.]"
+               17 "${wrong} is cut off")
+add_known_bug(hidden_queue_cut wrong_node 124 704 16 "${wrong} is cut off")
 add_known_bug(choked_verdict_24 sparse_arrivals_show_the_queue 3044 1 1 "${late} 1[0-9][.]")
 add_known_bug(choked_verdict_24 nobody_settles_alone 508 1 1 "${late} 1[0-6][.]")
-add_known_rate(hidden_queue_pause job_ends 700 1350 8 3 "${ends} (is cut off|has been silent|has gone unheard)")
+add_known_bugs(hidden_queue_pause job_ends 700 1350 8 "${ends} (is cut off|has been silent|has gone unheard)"
+               1 "P7: the job hangs since")
 add_known_bug(choked_verdict_16 split 125 1 1 "P6: call 0 .join. succeeded")
 # The errors are late or name the wrong node, but no step is split.
 set(later "${late} 1?[0-9][.].* which is [0-5][.].* took 1?[0-9][.]")
-add_known_rate(hidden_vote agrees 0 180 45 3 "${hidden}|${later}")
-add_known_rate(hidden_vote_of_many agrees 0 180 93 3 "${hidden}|${later}")
-add_known_rate(hidden_verdict agrees 0 385 214 3 "${hidden}|${by} [0-5][.]")
+add_known_bug(hidden_vote agrees 0 180 45 "${hidden}|${later}")
+add_known_bug(hidden_vote_of_many agrees 0 180 93 "${hidden}|${later}")
+add_known_bug(hidden_verdict agrees 0 385 214 "${hidden}|${by} [0-5][.]")
 add_known_bug(hidden_verdict slow_node_awaits_the_verdict 55 1 1 "${wrong} is cut off")
 # Here one is, which must show.
 set(split "P6: call 2 .barrier. succeeded on rank 0 but failed on rank 1")
@@ -276,8 +285,8 @@ set_property(TEST sim.unseen_verdict.split PROPERTY PASS_REGULAR_EXPRESSION "${s
 string(REPEAT "VIOLATION P6.*" 7 too_many)
 set_property(TEST sim.unseen_verdict.split PROPERTY FAIL_REGULAR_EXPRESSION "${too_many}")
 # Bounds that late errors should keep, for every rank. Three are missed: journal/bugs/late-errors-miss-their-bounds.md.
-add_known_rate(choked_verdict_200 wrong_node_within_16_s 0 1000 34 3 "${wrong} has not answered" --errors-by 16000)
-add_known_rate(shallow_verdict takes_over_7_s 0 2000 13 3 "${by} .* took 7[.][0-5]" --errors-by 7000)
+add_known_bug(choked_verdict_200 wrong_node_within_16_s 0 1000 34 "${wrong} has not answered" --errors-by 16000)
+add_known_bug(shallow_verdict takes_over_7_s 0 2000 13 "${by} .* took 7[.][0-5]" --errors-by 7000)
 add_known_bug(choked_verdict_24 takes_over_15_s 508 1 1 "${by} .* took 1[56][.]" --errors-by 15000)
 add_known_bug(dying_in_overflow takes_over_5200_ms 170 1 1 "${by} .* took 5[.][2-5]" --errors-by 5200)
 # The judges' own errors: journal/bugs/judges-fault-lawful-schedules.md.
@@ -285,11 +294,14 @@ add_known_bug(queued_vote_lost_node slow_step_taken_for_hang 1400028123 1 1 "P7:
 add_replay(queued_vote_lost_node slow_step_is_no_hang 1400028123 --crawl)
 add_known_bug(links_in_overload slow_step_taken_for_hang 1300001107 1 1 "P4: the job hangs since")
 add_replay(links_in_overload slow_step_is_no_hang 1300001107 --crawl)
-add_known_rate(lossy_dead_link slow_step_taken_for_hang 361 1595 13 8 "P4: the job hangs since")
+add_replay(hidden_queue_pause slow_step_is_no_hang 885 --crawl)
+add_known_bug(lossy_dead_link no_step_hangs 361 2239 8 "${late} [56][.]" --crawl)
+add_known_bugs(lossy_dead_link slow_step_taken_for_hang 361 1595 13 "P4: the job hangs since"
+               8 "${late} [56][.]")
 add_replay(lossy_dead_link slow_step_is_no_hang 361 474 --crawl)
 add_known_bug(crawling_step slow_step_taken_for_hang 0 4 4 "P7: the job hangs since 0[.]")
 add_replay(crawling_step slow_step_is_no_hang 0 1 2 3 --crawl)
-add_known_rate(cards_and_faults link_taken_for_needed 0 900 6 3 "${late} [56][.]")
+add_known_bug(cards_and_faults link_taken_for_needed 0 900 6 "${late} [56][.]")
 add_replay(cards_and_faults link_is_not_needed 57 --errors-by 10700)
 add_known_bug(long_path link_taken_for_needed 1300004072 1 1 "${by} 0[.][01]")
 add_known_bug(memory queues_still_fill 2000000003 1 1 "memory: the engines hold 3[0-9]{5} bytes .* but [34][0-9]{5} ")

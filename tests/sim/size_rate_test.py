@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sizes an add_known_rate test that replaces an add_known_bug test whose schedules have shifted.
+"""Sizes the test that replaces an add_known_bug test whose schedules have shifted.
 
 The limits come from a simulator from before the shift, never from the change that is judged. The
 range grows until they hold by chance 997 times in 1,000, and catch every rate that the old test
@@ -62,7 +62,7 @@ def main() -> None:
     print(f"Of {seeds} seeds, {known} show the bug and {len(others)} fail otherwise. "
           f"Caught: {caught_rate(most, seeds):.2%} and {caught_rate(most_others, seeds):.2%}, "
           f"before {caught_rate(old.most, old.count):.2%} and {caught_rate(0, old.count):.2%}.")
-    print(f"add_known_rate({old.suite} NAME {old.first} {seeds} {most} {most_others} PATTERN)")
+    print(f"Allow {most}, and {most_others if others else 0} of the other kinds above.")
 
 
 if __name__ == "__main__":

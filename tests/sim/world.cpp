@@ -73,8 +73,7 @@ class World final : Actor {
   Outcome play() {
     Outcome outcome;
     try {
-      run();
-      judge_the_end();
+      run_and_judge();
     } catch (const std::exception& error) {
       outcome.violation = fmt::format("{} (at {:.6f} s)", error.what(), seconds());
       trace_waiting_ranks();
@@ -158,12 +157,27 @@ class World final : Actor {
     }
   }
 
-  void judge_the_end() {
-    // A late error must not hide a wrong answer.
+  /// A hang, or an error that is late or needless, must not hide a wrong answer.
+  void run_and_judge() {
+    try {
+      run();
+    } catch (const Violation& violation) {
+      const std::string_view what = violation.what();
+      if (what.starts_with("P4") || what.starts_with("P7")) judge_the_answers();
+      throw;
+    }
+    judge_the_answers();
+    judge_the_end();
+  }
+
+  void judge_the_answers() const {
     judges_.steps.check_agreement(judges_.failures.agreed_circle(), "P6 among agreed nodes");
     judges_.steps.check_agreement(judges_.failures.circles(), "P6");
-    judges_.letters.on_end(judges_.failures.is_harmless());
     for (int rank = 0; rank < job_.ranks; ++rank) judges_.steps.check_areas(rank, "P2");
+  }
+
+  void judge_the_end() {
+    judges_.letters.on_end(judges_.failures.is_harmless());
     std::ranges::for_each(ranks_, &Rank::check_halos);
     judges_.failures.on_end();
     for (int rank = 0; rank < job_.ranks; ++rank) {

@@ -52,10 +52,12 @@ class Trial:
         self.node = [0, radix, 1][seed % 3]
 
     def enlarge(self, nodes: int, ranks_per_node: int) -> None:
-        """Takes this size, and the library's defaults."""
+        """Takes this size, and the library's defaults. Odd seeds take the largest usual radix."""
         self.setup.nodes, self.setup.ranks_per_node = nodes, ranks_per_node
         self.setup.profile, self.setup.environment, self.setup.heap = "jitter", {}, "4M"
         self.setup.driver = "rule"
+        if self.setup.seed % 2:
+            self.setup.environment["LANDFALL_RADIX"] = "8"
         self.node = min([0, 8, 1][self.setup.seed % 3], nodes - 1)
 
     def use_namespaces(self) -> None:
