@@ -27,7 +27,7 @@ std::uint32_t extend_anywhere(std::uint32_t crc, Bytes bytes) {
 constexpr std::size_t kReadAhead = 2 << 10;
 
 /// Modulo the polynomial, with the bits in reverse as a CRC has them.
-consteval std::uint32_t power_of_x(int exponent) {
+constexpr std::uint32_t power_of_x(int exponent) {
   std::uint32_t value = 1U << 31;
   for (; exponent > 0; --exponent) value = value >> 1 ^ ((value & 1) != 0 ? 0x82f63b78 : 0);
   return value;
