@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
+#include <numeric>
 
 #include "base/copy.hpp"
 #include "base/device_memory.hpp"
@@ -112,15 +112,23 @@ void BlockBuffer::fill_copy(std::uint64_t& done, const BlockPart& part, std::uin
   const auto end_of = [&](std::uint32_t member) {
     return copied_.of(member).offset + copied_.of(member).bytes;
   };
-  const auto members = std::views::iota(blocks.first, blocks.first + blocks.count);
-  for (auto next = std::ranges::upper_bound(members, done, {}, end_of);
-       done < copy_bytes_ && bytes != 0; ++next) {
-    const Extent block = copied_.of(*next);
+  // The first block that ends after `done`. Clang 14 cannot search a view of the members.
+  std::uint32_t next = blocks.first;
+  for (std::uint32_t last = next + blocks.count; next < last;) {
+    const std::uint32_t middle = std::midpoint(next, last);
+    if (end_of(middle) <= done) {
+      next = middle + 1;
+    } else {
+      last = middle;
+    }
+  }
+  for (; done < copy_bytes_ && bytes != 0; ++next) {
+    const Extent block = copied_.of(next);
     const Extent wanted = part.of(block.bytes);
     const std::uint64_t end = block.offset + wanted.offset + wanted.bytes;
     done = std::max(done, block.offset + wanted.offset);
-    fill(side_.of(*next).offset + (done - block.offset), end - done);
-    if (done == end) done = end_of(*next);
+    fill(side_.of(next).offset + (done - block.offset), end - done);
+    if (done == end) done = end_of(next);
   }
 }
 

@@ -181,11 +181,11 @@ std::vector<int> linked_ranks(std::span<const GridBox> from, std::span<const Gri
   std::erase(others, rank);
   for (std::size_t next = 0; next < linked.size(); ++next) {
     const int one = linked[next];
-    const auto found = std::ranges::partition(others, [&](int other) {
+    const auto found = std::partition(others.begin(), others.end(), [&](int other) {
       return !meet(from[one], to[other]) && !meet(from[other], to[one]);
     });
-    linked.insert(linked.end(), found.begin(), found.end());
-    others.erase(found.begin(), found.end());
+    linked.insert(linked.end(), found, others.end());
+    others.erase(found, others.end());
   }
   std::ranges::sort(linked);
   return linked;

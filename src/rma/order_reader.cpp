@@ -1,6 +1,6 @@
 #include "rma/order_reader.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 #include "base/copy.hpp"
 
@@ -49,8 +49,8 @@ bool OrderReader::awaits_at_least(std::uint64_t bytes) const {
   constexpr std::size_t kMostAreas = 16;
   std::uint64_t awaited = 0;
   for (const auto& of_rank : areas_) {
-    for (const auto& [region, area] : of_rank | std::views::take(kMostAreas))
-      awaited += area.awaited();
+    std::for_each_n(of_rank.begin(), std::min(of_rank.size(), kMostAreas),
+                    [&](const auto& each) { awaited += each.second.awaited(); });
     if (awaited >= bytes) return true;
   }
   return false;
