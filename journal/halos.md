@@ -55,7 +55,7 @@ Wrong guesses:
 
 The aim was 1.1 times MPI's time from 512 bytes to 256 KiB. [The manual](../docs/grids.md#speed) has the figures. In the two undisturbed runs 3×2 met it at every size. 4×8 missed it at 512 bytes, with 1.11 and 1.13, and once at 256 KiB, with 1.11.
 
-- **A small halo with corners takes 1.2 to 1.5 times MPI's time.** A rank then sends to three ranks on each other node that it borders, where MPI's two phases send to one. We take those sends for the cause, but have not profiled it.
+- **A small halo with corners takes 1.2 to 1.5 times MPI's time.** A rank then sends to two or three ranks on each other node that it borders, where MPI's two phases send to one. We take those sends for the cause, but have not profiled it.
 - **A byte between nodes is copied four times,** with two checksums, where TCP copies a contiguous block twice. Sending from the array would make `wait` need acknowledgments.
 - **A rank's messages do not grow with the job, but on one machine its time did.** With one rank a node and 512 bytes, 9, 16 and 30 nodes took 47–50, 52–56 and 62–71 µs in those two runs. They share one kernel and its cores' siblings. Separate machines were not tried.
 - On shared cores, 8 KiB at 16×16 took 0.61 and 1.39 ms where MPI took 0.95 and 2.75. 64×16 took 5.4 and 6.7 ms, and MPI was not run there.
