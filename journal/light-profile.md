@@ -36,3 +36,12 @@ This is no gain of the code. One commit, 4 nodes of one rank on ordinary memory,
 | 8 KiB, 1,500 | 173, 178, 182 | 90, 100, 100 | 91, 99, 101 |
 | 128 KiB, 9,000 | 291, 310, 311 | 235, 248, 263 | 215, 253, 260 |
 | 128 KiB, 1,500 | 388, 394, 407 | 319, 328, 347 | 333, 337, 337 |
+
+A quiet 32-core Zen 3, with a core for each rank, in ms:
+
+| Nodes × ranks, block, MTU | `jitter` | `light` | `none` |
+|---|---|---|---|
+| 4×8, 8 KiB, 9,000 | 0.71, 0.72, 0.75 | 0.69, 0.73, 0.75 | 0.68, 0.71, 0.73 |
+| 4×8, 8 KiB, 1,500 | 0.76, 0.78, 0.88 | 0.74, 0.75, 0.78 | 0.67, 0.69, 0.72 |
+| 8×4 in four teams, 8 KiB, 9,000 | 0.46, 0.47, 0.54 | 0.30, 0.31, 0.32 | 0.29, 0.31, 0.38 |
+| The same, 128 KiB, 1,500 | 2.06, 2.09, 2.10 | 1.88, 1.91, 1.99 | 1.81, 1.97, 2.04 |

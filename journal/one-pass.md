@@ -62,3 +62,28 @@ All of the transport's own functions were 5% of the samples, half of that in idl
 | `recvmsg` for `recvmmsg` after an empty read | -3.3, +3.4, -0.5, +1.6 | No gain |
 
 So what is left at 8 KiB is the number of sends.
+
+## Without AVX-512
+
+The quiet 32-core machine is a Zen 3, on which neither the fused checksum nor the landing loop runs. Only the stamping of runs and the lone large datagram apply there.
+Three runs, of about ten steps for each variant, show no clear change:
+
+| | ms | The old code, % |
+|---|---|---|
+| 4×8, 1 MiB, MTU 9,000 | 55.8, 57.1, 60.5 | -2.4, -1.7, +1.3 |
+| 64×16, 8 KiB | 506, 513, 537 | -1.0, -0.9, -0.8 |
+| The same, MTU 1,500 | 544, 547, 567 | +0.5, +1.0, +2.8 |
+
+Smaller steps were not compared there. That processor has VPCLMULQDQ for 256 bits, so both loops could be ported to AVX2, which has not been timed.
+
+## Uneven blocks
+
+`landfall bench` on that machine, 4×8, ordinary memory, MTU 9,000 on loopback; p50 in ms of three runs:
+
+| Mean block | `alltoall` | `alltoallv` | With `--skew` |
+|---|---|---|---|
+| 8 KiB | 0.70, 0.74, 0.78 | 0.73, 0.76, 1.00 | 1.34, 1.37, 1.49 |
+| 128 KiB | 7.2, 7.2, 7.3 | 7.3, 7.3, 7.3 | 14.4, 14.6, 16.4 |
+
+Uneven sizes cost nothing by themselves. **Where a few ranks get most, the same bytes take twice as long.** The hottest rank then gets ten times the mean, and
+lands it all on its own core, at about 0.35 ns a byte. That is arithmetic, and was not profiled. Going faster would need other cores of its node to land its blocks, as lanes can.
