@@ -61,5 +61,5 @@ add_fault_test(soak_plans soak --seconds 10 --mix plans)
 set_property(TEST faults.far_target faults.incast faults.shared_uplink ${costly} PROPERTY PROCESSORS 8)
 
 # Sanitizers hold on to freed memory, and make these crowds and heaps too costly.
-set_property(TEST faults.soak faults.soak_plans faults.large_offsets faults.crowd faults.incast
+set_property(TEST faults.soak faults.soak_light faults.soak_plans faults.large_offsets faults.crowd faults.incast
              faults.churn ${costly} APPEND PROPERTY LABELS no-sanitizer)
