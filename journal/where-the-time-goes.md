@@ -100,3 +100,30 @@ A trial build on other machines of the same kind, under the profile `light`, wit
 
 The sketch took 1,656 and 1,649 ms before and after. Two lanes, in a job of their own, took 2,020 (1,760 to 2,560), and gained nothing from gathering.
 **So it is the wake-ups.** Probably a virtual core that sleeps must wait for its host each time that it wakes, and the tunnel with it. That was not measured.
+
+## The table at `1a5288d8`
+
+The question, written before the run: do the naps, as they were built, give on 64 machines what the trial gave? Old and new take turns, both under `jitter`.
+
+| ms | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| The limit, at 93, 123 and 179 MB/s | 1,420 | 1,080 | 740 |
+| `06143585`: p50, slowest of 8 steps | 2,604, 3,512 | 1,338, 2,106 | 1,455, 1,954 |
+| **`1a5288d8`** | **1,412, 1,983** | **1,403, 1,827** | **1,270, 1,450** |
+| That over the limit | 1.0 | 1.3 | 1.7 |
+| The bare sketch | 1,538 | 945 | 1,042 |
+
+| Round 2, ms until | Half of the machines | 90% | The last |
+|---|--:|--:|--:|
+| A machine knows that all have entered | 275 | 357 | 453 |
+| It has received 95% of its bytes | 588 | 740 | 1,319 |
+| All its blocks have landed | 1,333 | 1,396 | 1,448 |
+| It has the commit | 1,459 | 1,465 | 1,472 |
+
+The benchmark's p50 is the lower of its two middle steps, and these are their mean. Until 90% had their blocks, ranks had 1% of the cores, lanes 4%, tunnels and interrupts 10%, and the host took 9%. They waited 69% of the time for blocks, and 7% for the commit.
+Two machines were last in five of the eight steps. They had the two slowest TCP rates, and their hosts took half of their cores' time. No block was wrong.
+
+**The gain is less sure than in the trial.** The new p50 was 0.54, 1.05 and 0.87 of the old, and the slowest step 0.56, 0.87 and 0.74. The machines drift by more than that between two runs.
+
+**What stands in the way.** The step is within twice the limit in each round, and is still the slowest machine's: nine in ten have 95% of their bytes after half of it. The sketch was 1.2 and 1.5 times as fast in two rounds, which is not explained.
+These links carry a few Gbit/s at most, so they say nothing of a node that is bound by its cores. That is timed on one machine.
