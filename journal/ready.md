@@ -82,7 +82,7 @@ So 64 KiB is the smallest block that gains, and from 128 KiB it gains fully. On 
 
 Lanes first counted one send for each node, since their trains mix targets. Brinewave, which marks every line, then fell from 14.7 steps a second to 11.2 at 4×8 and 256 KiB on free links:
 64 parts a step, each cut into datagrams of 4 KiB and read by eight lanes. Even with one rank a node, 32 parts of 32 KiB took it from 53 to 38, and 8 parts cost nothing that showed.
-So lanes count targets too, and get at most one part a millisecond.
+So lanes count targets too, and get at most one part a millisecond. Brinewave has not been timed at 4×8 since.
 
 An earlier trial had found no gain at 64 KiB. Its shaper let 256 KiB pass at once, which is all that a node sent, so there was no link time to hide. The table's shaper passes 66 KiB.
 

@@ -7,6 +7,16 @@ namespace {
 
 constexpr std::uint64_t kUnwritten = 7;
 
+// ThreadSanitizer leaves a rank no gate. Lanes then land blocks in a copy, where nobody can watch.
+bool ordinary_memory_lands_in_a_copy() {
+#ifdef __SANITIZE_THREAD__
+  const char* driver = std::getenv("LANDFALL_DRIVER");
+  return driver == nullptr || std::string_view(driver) != "ranks";
+#else
+  return false;
+#endif
+}
+
 std::uint64_t word_of(int source, int target, int step, std::uint64_t index) {
   return (((source * 100 + target) * std::uint64_t{100} + step) << 32) + index;
 }
@@ -83,18 +93,23 @@ TEST(Ready, OnlyMarkedElementsLeave) {
 TEST(Ready, TheMarkedShareLandsWithoutFurtherCalls) {
   TestJob job;
   const int stranger = (job.rank() + job.size() / 2) % job.size();
-  for (const bool is_private : {false, true}) {
+  for (const auto& [is_private, receives_privately] :
+       {std::pair(false, false), {false, true}, {true, true}}) {
+    if (!receives_privately && ordinary_memory_lands_in_a_copy()) continue;
     Slabs it(job, 40'000, is_private, false);
+    auto area = job.allocate_private<std::uint64_t>(it.receive.size());
+    if (receives_privately != is_private) it.receive = area;
+    Plan plan = it.make_plan();
     it.fill(1, 0, it.count);
-    it.plan.release();
+    plan.release();
     std::this_thread::sleep_for(milliseconds(2));  // A part that follows sooner may be kept back.
-    for (int call = 0; call < 50; ++call) it.plan.ready(0, 4);  // The progress thread withdraws.
-    it.plan.ready(3, 4);
+    for (int call = 0; call < 50; ++call) plan.ready(0, 4);  // The progress thread withdraws.
+    plan.ready(3, 4);
     EXPECT_TRUE(eventually([&] { return it.has_landed(stranger, 1, 29'999); }));
     EXPECT_FALSE(it.has_landed(stranger, 1, 30'000));
     job.world().barrier();
-    it.plan.start();
-    it.plan.wait();
+    plan.start();
+    plan.wait();
     EXPECT_EQ(it.count_wrong(1), 0);
   }
 }
