@@ -18,29 +18,30 @@ namespace {
 using Word = std::uint64_t;
 constexpr int kWarmUpSteps = 10;
 
-/// A rank of node 0 has a row of blocks for each peer, and a peer has one for each such rank.
-struct Rows {
-  int rank;
-  int first_partner;
-  int partners;
-  int blocks;         ///< In a row.
-  std::size_t words;  ///< In a block.
-  std::span<Word> send;
-  std::span<Word> receive;
+/// A rank's blocks, plan after plan. In each, a rank of node 0 has one for each peer, and a peer
+/// has one for each such rank.
+struct Blocks {
+  int rank = 0;
+  int first_partner = 0;
+  int partners = 0;
+  int plans = 0;
+  std::size_t words = 0;  ///< In a block.
+  std::span<Word> send = {};
+  std::span<Word> receive = {};
 
-  int partner_of(int block) const { return first_partner + block / blocks; }
+  int partner_of(int block) const { return first_partner + block % partners; }
   /// Only the first `count` words of each block.
   void fill(int step, std::size_t count) const {
-    for (int block = 0; block < partners * blocks; ++block) {
+    for (int block = 0; block < plans * partners; ++block) {
       const std::span part = send.subspan(block * words, count);
       std::iota(part.begin(), part.end(),
-                landfall::hash_of(step, rank, partner_of(block), block % blocks));
+                landfall::hash_of(step, rank, partner_of(block), block / partners));
     }
   }
   std::uint64_t count_wrong(int step, std::size_t count) const {
     std::uint64_t wrong = 0;
-    for (int block = 0; block < partners * blocks; ++block) {
-      Word expected = landfall::hash_of(step, partner_of(block), rank, block % blocks);
+    for (int block = 0; block < plans * partners; ++block) {
+      Word expected = landfall::hash_of(step, partner_of(block), rank, block / partners);
       wrong += std::ranges::any_of(receive.subspan(block * words, count),
                                    [&](Word word) { return word != expected++; });
     }
@@ -49,22 +50,26 @@ struct Rows {
 };
 
 /// False if a block was wrong.
-bool measure(landfall::Job& job, const Rows& rows, int steps) {
+bool measure(landfall::Job& job, const Blocks& blocks, int steps) {
   const landfall::Team& world = job.world();
   std::vector<std::uint64_t> counts(job.size());
-  std::fill_n(&counts[rows.first_partner], rows.partners, rows.blocks * rows.words);
-  landfall::Plan plan = world.plan_alltoallv(rows.send, {counts}, rows.receive, {counts});
+  std::fill_n(&counts[blocks.first_partner], blocks.partners, blocks.words);
+  const std::size_t each = blocks.partners * blocks.words;
+  std::vector<landfall::Plan> plans;
+  plans.reserve(blocks.plans);
+  for (std::size_t at = 0; at < blocks.send.size(); at += each) {
+    plans.push_back(world.plan_alltoallv(blocks.send.subspan(at, each), {counts},
+                                         blocks.receive.subspan(at, each), {counts}));
+  }
   std::uint64_t wrong = 0;
   const auto run = [&](int step, std::size_t checked_words) {
-    rows.fill(step, checked_words);
-    // Lanes take each part of a row as a block of its own.
-    for (int block = 1; block < rows.blocks; ++block) plan.ready(block, rows.blocks);
-    plan.start();
-    plan.wait();
-    wrong += rows.count_wrong(step, checked_words);
+    blocks.fill(step, checked_words);
+    for (landfall::Plan& plan : plans) plan.start();
+    for (landfall::Plan& plan : plans) plan.wait();
+    wrong += blocks.count_wrong(step, checked_words);
   };
 
-  for (int step = -kWarmUpSteps; step < 0; ++step) run(step, rows.words);
+  for (int step = -kWarmUpSteps; step < 0; ++step) run(step, blocks.words);
   world.barrier();
   std::vector<double> times;
   for (auto last = Clock::now(); std::ssize(times) < steps;) {
@@ -72,7 +77,7 @@ bool measure(landfall::Job& job, const Rows& rows, int steps) {
     const auto began = std::exchange(last, Clock::now());
     times.push_back(std::chrono::duration<double, std::milli>(last - began).count());
   }
-  run(steps, rows.words);
+  run(steps, blocks.words);
 
   wrong = world.allreduce(wrong, landfall::Reduction::sum);
   if (job.rank() != 0) return wrong == 0;
@@ -92,29 +97,30 @@ int main(int argc, char** argv) try {
   std::size_t block = 8 << 10;
   int steps = 200;
   bool is_ordinary = false;
+  bool are_apart = false;
   landfall::add_size(app, "--block", "Bytes between two ranks, rounded up to 8", block);
   landfall::add_count(app, "--steps", "Steps to time", steps, 1, INT_MAX);
   app.add_flag("--malloc", is_ordinary, "Node 0 has its blocks in ordinary memory");
+  app.add_flag("--apart", are_apart, "Each rank that a peer stands for has a plan of its own");
   CLI11_PARSE(app, argc, argv);
 
   landfall::Job job;
   const int peers = job.nodes() - 1;
   const int local_ranks = job.size() - peers;
   const bool is_timed = job.node() == 0;
-  Rows rows{job.rank(),
-            is_timed ? local_ranks : 0,
-            is_timed ? peers : local_ranks,
-            local_ranks,
-            (std::max<std::size_t>(block, 1) - 1) / sizeof(Word) + 1,
-            {},
-            {}};
-  const std::size_t side = rows.words * rows.blocks * rows.partners;
+  const std::size_t words = (std::max<std::size_t>(block, 1) - 1) / sizeof(Word) + 1;
+  Blocks blocks{.rank = job.rank(),
+                .first_partner = is_timed ? local_ranks : 0,
+                .partners = is_timed ? peers : local_ranks,
+                .plans = are_apart ? local_ranks : 1,
+                .words = are_apart ? words : words * local_ranks};
+  const std::size_t side = blocks.words * blocks.plans * blocks.partners;
   std::vector<Word> ordinary(is_ordinary && is_timed ? 2 * side : 0);
   const auto own = job.allocate_private<Word>(2 * side - ordinary.size());
   const std::span<Word> both = ordinary.empty() ? std::span<Word>(own) : std::span(ordinary);
-  rows.send = both.first(side);
-  rows.receive = both.last(side);
-  return measure(job, rows, steps) ? 0 : 1;
+  blocks.send = both.first(side);
+  blocks.receive = both.last(side);
+  return measure(job, blocks, steps) ? 0 : 1;
 } catch (const std::exception& error) {
   landfall::print_failure("one-node-bench", error.what());
   return 1;

@@ -118,10 +118,10 @@ class Programs(unittest.TestCase):
         cpus = sorted(os.sched_getaffinity(0))[:4]
         if len(cpus) < 2:
             self.skipTest("it needs two cores")
-        for memory in [], ["--malloc"]:
+        for options in [], ["--malloc", "--apart"]:
             output = output_of("taskset", "-c", ",".join(map(str, cpus)), "env", "NODES=6",
                                f"BIN={BIN}", SCRIPTS / "one-node", "--block=128KiB", "--steps=5",
-                               *memory)
+                               *options)
             result = json.loads(output.splitlines()[-1])
             self.assertEqual((result["peers"], result["wrong_blocks"]), (5, 0))
             self.assertGreater(result["steps_per_second"], 0)
