@@ -107,6 +107,30 @@ These were timed while the host took a tenth of the cores, so the figures are th
 **The aim of 1.2 is missed.** The kernel must find and pin each page for each copy, and cannot write past the cache. Linux has no call that maps another process's anonymous pages.
 Turning the program's pages into shared ones would change what `fork`, `free` and `madvise` do to them, so it was not tried.
 
+## All together
+
+`2f346755` against the commits of this entry, with [the nap](where-the-time-goes.md#why-do-eight-lanes-lose-there) and the first half of `patches/wake-fewer-lanes.patch`.
+Zen 3 under the profile `light`, as the p50 in ms of three runs in turn. No block was wrong.
+
+| Case | Before | After |
+|---|---|---|
+| 64×16, 8 KiB. The sketch takes 313, 327 and 335 by reference. | 521, 524, 527 | 421, 423, 429 |
+| The same on ordinary memory | 701, 739, 747 | 643, 661, 685 |
+| The slowest of its five timed steps | 765, 765, 791 | 648, 677, 702 |
+| That whole job of seven steps, in s. On the library's memory it now takes 9.1 to 9.3. | 12.6, 12.8, 18.2 | 10.0, 10.3, 10.6 |
+| 16×16, 8 KiB | 35.5, 36.0, 36.8 | 30.4, 31.9, 36.7 |
+| 16×16, 64 KiB, ordinary | 282, 290, 293 | 261, 275, 280 |
+| 2×16 apart, 512 KiB, MTU 9,000 | 20.7, 21.6, 22.6 | 19.0, 20.0, 22.5 |
+| The same, MTU 1,500 | 21.2, 22.0, 23.3 | 21.1, 22.4, 24.4 |
+| The same, MTU 9,000, ordinary | 28.7, 29.5, 30.4 | 26.5, 29.6, 29.6 |
+| 4×8, 8 KiB | 0.47, 0.50, 0.57 | 0.52, 0.53, 0.55 |
+| 16 pencils at 16×16, 8 KiB | 4.6, 4.8, 5.7 | 4.8, 5.4, 5.5 |
+| 4×8, 64 KiB by lanes, 10 Gbit/s | 11.3, 11.4, 11.6 | 11.3, 11.3, 11.4 |
+| 32×8, with two slow links | 221, 221, 222 | 222, 222, 223 |
+
+So we have 0.77 of the better sketch's speed, where the aim is 0.9. Ordinary memory takes 1.56 times as long as the library's: it gained less.
+The run of 36.7 ms may have chosen to copy after one disturbed trial. That was not recorded.
+
 ## Wrong guesses
 
 - That the lanes' own code was the gap. It was how long their data waited.
