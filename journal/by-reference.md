@@ -131,6 +131,21 @@ Zen 3 under the profile `light`, as the p50 in ms of three runs in turn. No bloc
 So we have 0.77 of the better sketch's speed, where the aim is 0.9. Ordinary memory takes 1.56 times as long as the library's: it gained less.
 The run of 36.7 ms may have chosen to copy after one disturbed trial. That was not recorded.
 
+## One node under its whole load
+
+The aim is 50 steps a second for a node of 16 cores with 63 peers. **It is missed.** All runs are on Zen 3, at an MTU of 9,000.
+
+| The peers | Steps a second |
+|---|---|
+| 16 ranks each, while the host took a tenth of the cores. Their 1,008 ranks and 1,008 lanes were the limit. | 10, and 15 where each kept to one lane |
+| One rank each, which marked its blocks of 8 KiB by `ready` | 39, 42, 42; on ordinary memory 38, 38, 38 |
+
+Plans have since come to merge such parts. So `benchmarks/one-node` now sends a row as one block, or has a plan for each block. Neither form has been timed at this size.
+
+The step was not profiled. Two nodes move twice the bytes in 20 ms, so the node's own lanes are probably not the limit. Each peer still has 16 lanes, and each order to open wakes all of them.
+`patches/wake-fewer-lanes.patch` wakes only those that have blocks to send, or early blocks to land. Its first half, for orders to write, passed 399 of the simulator's 400 tests that were run, and `unseen_verdict.split`, which pins seeds, failed with it.
+Its second half has never been built. That must count the steps that await an opening, where it now searches them in each pass, and needs a schedule for the race between the flag and the order.
+
 ## Wrong guesses
 
 - That the lanes' own code was the gap. It was how long their data waited.
