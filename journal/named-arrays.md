@@ -23,6 +23,9 @@ The cells pass through the two areas of the next checkpoint, since [new pages co
 | An array's checksums are the piece's running one, before and after it. | They cost no second pass. |
 | A job with names claims a folder of any size, and is refused only by the pieces. | The record does not say whether arrays have names, and the writer reads no piece. The refusal adds a claim, and changes no checkpoint. |
 
+An independent tester (a model) let three ranks begin files after the last checkpoint, killed them, and went on with two. The third file kept the lost steps, with status 0.
+The checkpoint cannot know of that. So such a rank first leaves a mark for its run and size, and rank 0 of a smaller job refuses to go on. To cut the files back, it would need a list of them all.
+
 ## Tables
 
 A restore took maxima of tables by rank, 1 KiB a vote: 76 votes in turn at 4,096 ranks. A large allreduce would send every rank's whole table. But each rank sets only a few entries.

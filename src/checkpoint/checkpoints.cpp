@@ -197,6 +197,7 @@ void Checkpoints::save(std::uint64_t step, GivenParts given, detail::Language la
   share_layers(given);
   write_sealed_image(given, output, room.own.bytes(), check_);
   commit_new(step, own, room.theirs);
+  if (are_all_named(given) && output.is_portable) outputs_.allow_other_sizes(job_.size());
   if (progress_.moves) holder_.stop_to_move();
 }
 
@@ -463,6 +464,8 @@ void Checkpoints::hand_out(const HeldPiece& image, GivenParts& given, std::uint6
     const Manifest manifest = read_manifest(image);
     read_parts(image, match_parts(manifest.parts, given), given);
     restored_output_ = unpack(manifest.output.fields);
+    if (are_all_named(given) && manifest.output.is_portable)
+      outputs_.allow_other_sizes(job_.size());
   });
   const bool is_whole = !error_;
   try {

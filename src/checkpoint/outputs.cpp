@@ -20,6 +20,8 @@ using Path = Outputs::Path;
 
 /// What measure() gives for the run, and for each file.
 constexpr std::size_t kRunFields = 6, kFileFields = 6;
+/// In the working folder. It has an empty file for each size that a run is tied to.
+constexpr const char* kTiesFolder = ".landfall/.sizes";
 
 /// Zeroes if it is missing.
 struct stat look_at(const Path& path) {
@@ -148,6 +150,36 @@ bool Outputs::has_files() {
   return !files_.empty() || !saved_.empty() || (moves_ && moves_->count() > 0);
 }
 
+void Outputs::allow_other_sizes(int ranks) {
+  const std::scoped_lock lock(mutex_);
+  ranks_ = ranks;
+}
+
+void Outputs::tie_run_to_size() try {
+  if (!can_return_ || ranks_ == 0 || owner_.rank == 0 || std::exchange(is_tied_, true)) return;
+  const Path ties = folder_ / kTiesFolder;
+  fs::create_directories(ties);
+  open_as(ties / fmt::format("{:016x}-{}", owner_.lineage, ranks_), O_WRONLY | O_CREAT);
+  for (const Path& each : {ties, ties.parent_path(), folder_}) sync_path(each);
+} catch (const std::runtime_error&) {
+  // A job that never changes its size needs no working folder that it may write to.
+}
+
+void Outputs::require_all_writers() const {
+  if (ranks_ == 0 || owner_.rank != 0) return;
+  const std::string own = fmt::format("{:016x}-", owner_.lineage);
+  std::error_code missing;
+  for (const Path& tie : fs::directory_iterator(folder_ / kTiesFolder, missing)) {
+    const std::string name = tie.filename();
+    if (!name.starts_with(own) || std::stoi(name.substr(own.size())) <= ranks_) continue;
+    throw Error(Code::mismatch,
+                fmt::format("is in a job of {0} ranks, but one of {1} began output files on its "
+                            "other ranks after the checkpoint, which nobody would cut back. Start "
+                            "{1} ranks, or remove those files and {2}",
+                            ranks_, name.substr(own.size()), tie.native()));
+  }
+}
+
 Path Outputs::path_here(const Saved& saved) const {
   return (folder_ / saved.relative).lexically_normal();
 }
@@ -163,6 +195,7 @@ std::optional<Outputs::Saved> Outputs::take_saved(const Path& path) {
 }
 
 void Outputs::settle(const Path& path, File& file, Moment moment) {
+  tie_run_to_size();
   // A job that a later run has replaced learns so from its old files, and must not cut a new one.
   const auto in_use =
       std::ranges::find_if(files_, [](const auto& each) { return each.second.is_active; });
@@ -268,6 +301,7 @@ std::map<Path, Outputs::File> Outputs::take_files(const Path& top, bool goes_on)
 
 void Outputs::move(const Path& from, const Path& to) {
   const std::scoped_lock lock(mutex_);
+  tie_run_to_size();
   if (can_return_) moves().take_over({owner_, joined_});
   // If the program has shifted it away by itself, a restart would do that again.
   if (can_return_ && files_.contains(to) && is_displaced(to, files_[to])) refuse_moved(to);
@@ -501,6 +535,7 @@ void Outputs::rewind(std::optional<std::uint64_t> step, const Fields& fields) {
     owner_.is_upgraded = 1;
     owner_.lineage = hash_of(owner_.home, *step);
   }
+  if (is_first && step) require_all_writers();
   const std::uint64_t count = fields.size() < kRunFields ? 0 : number_at(fields, 5);
   if (is_first && fields.size() >= kRunFields) {
     origin_ = number_at(fields, 2);

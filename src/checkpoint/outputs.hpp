@@ -31,6 +31,9 @@ class Outputs {
   /// Whether measure() has more to keep than the run's identity, which is its first field.
   bool has_files();
 
+  /// The last checkpoint, of a job of `ranks`, may be restored by any number.
+  void allow_other_sizes(int ranks);
+
   void flush();
   /// At a job's end. It leaves out the hooks of files that cannot be cut, whose library may have
   /// ended.
@@ -76,6 +79,9 @@ class Outputs {
   bool is_displaced(const Path& path, const File& file) const;
   /// Takes what is known at `top` or below it out of `files_` and `saved_`.
   std::map<Path, File> take_files(const Path& top, bool goes_on);
+  /// No rank of a smaller job would cut back or undo what this one begins after such a checkpoint.
+  void tie_run_to_size();
+  void require_all_writers() const;
   OutputMoves& moves();
   void undo_moves(std::optional<std::uint64_t> count);
   /// Adds and gives the checkpoint's files that were in use, and are not open yet. The program may
@@ -101,6 +107,8 @@ class Outputs {
   /// The steps of checkpoints, with their counts of moves. The first is safe, if `has_safe_`.
   std::deque<std::pair<std::uint64_t, std::uint64_t>> counts_;
   bool has_safe_ = false;
+  int ranks_ = 0;  ///< 0 until allow_other_sizes().
+  bool is_tied_ = false;
   std::set<Path> swapped_;  ///< Open as an undo put another file there.
   std::map<Path, File> files_;
   std::map<Path, Fd> presences_;  ///< By folder.

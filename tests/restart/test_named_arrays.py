@@ -83,7 +83,9 @@ class Refusals(NamedTest):
             for layout in ("2,2", "2,1"):
                 with self.subTest(f"{flaw} on {layout}"):
                     self.assert_refused(reason, layout, f"flaw={flaw} restore")
-        self.assert_refused("had 4 ranks, and this one has 3", "3", "flaw=own restore")
+        self.assert_refused("had 4 ranks, and this one has 3. To begin afresh, choose another folder. To "
+                            "go on from it, start 4 ranks. Another number needs a restore in which "
+                            "every array has a name", "3", "flaw=own restore")
         self.assertEqual(self.assert_whole(1, "3", "sizes restore").count("sizes 0 0 0 8 24"), 3)
 
     def test_cells_that_nobody_saved(self):
@@ -114,6 +116,14 @@ class Output(NamedTest):
         self.assert_refused("rank 2 had output files of its own", "3", "restore")
         self.assert_whole(1, "4", "cut=1 restore open=series@2 write=2@2")
         self.assertEqual((self.folder / "series").read_text(), "1\n2\n")
+
+    def test_so_does_that_which_other_ranks_have_begun_since(self):
+        self.run_grid("3", "restore save=1 open=series@2 write=lost@2")
+        job = self.launch(f"--ranks-per-node 2 --checkpoint-dir {self.dir}", GRID, "restore",
+                          "barrier")
+        self.fails(job, "one of 3 began output files", "Start 3 ranks")
+        self.assert_whole(1, "4", "restore open=series@2 write=2@2")
+        self.assertEqual((self.folder / "series").read_text(), "2\n")
 
 
 class C(DiskTest):

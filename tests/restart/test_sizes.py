@@ -9,6 +9,7 @@ import signal
 
 from harness import BIN, wait_for
 from machines import MachinesTest, main_in_a_sandbox
+from test_hosts import HostsTest
 
 GRID = BIN / "grid_rank"
 
@@ -129,6 +130,23 @@ class Spares(SizeTest):
         self.ends_well()
         self.assertEqual(self.text.count("the job grows"), 1, self.text)
         self.assertNotIn("restart 3", self.text)
+
+
+class Hosts(SizeTest, HostsTest):
+    NODES = 4
+
+    def test_one_command_loses_its_first_host_and_the_next_shift_is_whole(self):
+        def shift(steps):
+            return self.on_hosts("--hosts a,b,c,d --ranks-per-node 2 --min-nodes 3 "
+                                 "--max-restarts 1 --checkpoint-dir saved", GRID, *steps.split())
+
+        job = shift("cut=3 forecast unfinished")
+        job.await_text("runs on 4 nodes")
+        self.kill_host("a")
+        job.await_text("runs on 3 nodes")
+        (self.folder / "end").touch()
+        last = re.search(r"ends at (\d+)", self.succeeds(job))[1]
+        self.assertEqual(self.succeeds(shift("restore")).count(f"restored {last} whole"), 8)
 
 
 class Refusals(SizeTest):

@@ -124,8 +124,11 @@ void require_owner(const Folder& folder, const Identity& mine, bool allows_other
       "{} belongs to another job, which {}. To begin afresh, choose another folder. To go on from "
       "it, {}",
       folder.path().string(), difference,
-      owner.ranks != mine.ranks ? fmt::format("start {} ranks", owner.ranks)
-                                : "run " + resuming_line(folder.root(), mine.name)));
+      owner.ranks != mine.ranks
+          ? fmt::format(
+                "start {} ranks. Another number needs a restore in which every array has a name",
+                owner.ranks)
+          : "run " + resuming_line(folder.root(), mine.name)));
 }
 
 void refuse_beside(const Folder& other, const Identity& mine) {
