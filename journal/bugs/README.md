@@ -93,6 +93,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 
 | Entry | Bug |
 |---|---|
+| [heir-restarts-job-that-has-left](heir-restarts-job-that-has-left.md) | An heir restarted a job that all ranks had left |
 | [shifted-files-are-shifted-again](shifted-files-are-shifted-again.md) | Finished files that are shifted by number were shifted again after a restart |
 | [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
 | [slow-local-disk-loses-checkpoint](slow-local-disk-loses-checkpoint.md) | A slow local disk kept a job from restarting |

@@ -178,8 +178,10 @@ void Leaving::wait_to_leave() {
   // If a spare exited before the others had their signals, they would wait for its successor.
   const bool is_early = is_needless && will.heir.incarnation == 0 && self_.run != 0 &&
                         state_.awake < told_to_end_at_ + kShutdownSpread;
-  const bool stays =
-      is_needed || is_early || ((will.is_stranded || !self_.is_recorded()) && !is_overdue);
+  // A vote that is lent to a plan which never starts is lost, unless it is recalled here.
+  const bool has_lent = self_.tag != 0 && self_.vote.started > self_.newest_ballot;
+  const bool stays = is_needed || is_early ||
+                     ((will.is_stranded || has_lent || !self_.is_recorded()) && !is_overdue);
   if (!will.is_settled || (stays && !job_ends)) return;
   leaves_with_all_ = all_leave;
   state_.end(LauncherPhase::left, "");

@@ -275,6 +275,18 @@ bool was_excused(const Launchers& idle) {
   });
 }
 
+/// A member that is idle knows that some ranks were cut short. An heir has only the word of those
+/// that it speaks for, which may have left before they knew.
+bool may_have_finished(const Launchers& idle) {
+  const std::uint32_t ballot = latest_history(idle).ballot;
+  return std::ranges::all_of(idle, [&](const Status* each) {
+    return each->history.ballot != ballot &&
+           std::ranges::all_of(each->inherited_histories, [&](const History& leaver) {
+             return leaver.ballot != ballot || leaver.ranks_have_left;
+           });
+  });
+}
+
 /// The job leaves one slow machine at a time, since two may hold the same piece or want one spare.
 const Status* find_slow(const Launchers& idle) {
   const std::uint64_t tag = latest_history(idle).tag;
@@ -526,6 +538,8 @@ Checkpoint choose_base(const Launchers& idle) {
 }
 
 Prospect plan_attempt(const Launchers& idle, JobSize size, const std::vector<Member>& previous) {
+  if (may_have_finished(idle))
+    return obstacle("the ranks may all have left the job, and no launcher told otherwise");
   const auto plan_if = [&](const std::function<void(Status&)>& suppose) {
     std::deque<Status> copies;
     Launchers supposed;

@@ -101,6 +101,12 @@ add_test(NAME restart.simulator.late_heir
 add_test(NAME restart.simulator.leaving_lender
          COMMAND simulate-restarts --followers --shutdowns --seed 102836)
 
+# The same, and the plan is given up only after the lender could have left.
+add_test(NAME restart.simulator.early_lender
+         COMMAND simulate-restarts --followers --shutdowns --min-nodes --seed 2926)
+# All ranks have left, and only an heir of some launchers is idle.
+add_test(NAME restart.simulator.heir_of_finishers COMMAND simulate-restarts --followers --shutdowns --seed 1551)
+
 add_executable(agreement_test agreement_test.cpp coordinators_test.cpp dead_links_test.cpp pace_test.cpp
                               ending_test.cpp surplus_test.cpp traces_test.cpp
                               ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
