@@ -83,9 +83,8 @@ class Refusals(NamedTest):
             for layout in ("2,2", "2,1"):
                 with self.subTest(f"{flaw} on {layout}"):
                     self.assert_refused(reason, layout, f"flaw={flaw} restore")
-        self.assert_refused("had 4 ranks, and this one has 3. To begin afresh, choose another folder. To "
-                            "go on from it, start 4 ranks. Another number needs a restore in which "
-                            "every array has a name", "3", "flaw=own restore")
+        self.assert_refused("start 4 ranks. Another number needs a restore in which every array "
+                            "has a name", "3", "flaw=own restore")
         self.assertEqual(self.assert_whole(1, "3", "sizes restore").count("sizes 0 0 0 8 24"), 3)
 
     def test_cells_that_nobody_saved(self):

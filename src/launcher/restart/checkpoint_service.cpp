@@ -208,7 +208,11 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     folder_keeper_.note_use({request[2], request[3], attempt_.plan.run, attempt_.plan.ballot});
     if (const std::uint64_t view = number_at(request, 4); view != 0) folder_view_ = view;
   } else if (is_message(request, kRefusedRequest, 2)) {
-    attempt_.refusal = fmt::format("rank {} {}", rank, request[2]);
+    // Of the ranks that give one reason, the lowest is named, as in their own error.
+    if (!attempt_.refusal.ends_with(request[2]) || rank < attempt_.refused_rank) {
+      attempt_.refusal = fmt::format("rank {} {}", rank, request[2]);
+      attempt_.refused_rank = rank;
+    }
   } else if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
   } else if (is_message(request, kStoredRequest, 7)) {

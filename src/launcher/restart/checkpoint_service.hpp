@@ -93,6 +93,7 @@ class CheckpointService {
     int shortfall = 0;  ///< As in Checkpoint.
     Ownership ownership{plan.base, shortfall};
     std::string refusal{};
+    int refused_rank = 0;
     std::uint64_t newest = 0;  ///< The highest sequence that a rank has stored.
     std::set<std::string> jobs_with_checkpoints{};  ///< They have asked for one, or made one.
     bool has_been_asked_for_base = false;
