@@ -30,3 +30,18 @@ A restore on another size makes new pieces, which are no copy of the old. Holder
 
 `simulate-restarts --min-nodes` runs every theme with the smallest M. Its judge is the same, and also fails an attempt that is too small, and a calm job that leaves a returned machine unused for 10 s.
 The split of the agreement came first, and changed no schedule: 3,010 of eight kinds gave the same counts of faults, attempts and finished jobs before and after.
+
+`tests/restart/time_losses.py` ran once, with 32 nodes of one rank on three shared cores. Brinewave ended with the undisturbed field.
+
+| Fall silent | Restored on the rest after | Stopped to grow, after their return | Restored again after |
+|---|--:|--:|--:|
+| One machine | 7.3 s | 2.3 s | 0.4 s |
+| Four, with node 0 | 7.7 s | 3.3 s | 0.4 s |
+
+By arithmetic, one such loss in two minutes leaves about 93% of the time, less the repeated steps and the checkpoints. That schedule itself has not been run.
+
+## What remains
+
+- `--hosts` does not start a lost launcher again, so only a cut or paused machine returns there by itself.
+- The job grows for any machine, without asking whether the gain pays for the stop.
+- No MPI program has been shrunk in a test.
