@@ -10,6 +10,7 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | Entry | Bug |
 |---|---|
 | [file-under-a-free-name-keeps-lost-records](file-under-a-free-name-keeps-lost-records.md) | A file that a restart does not open again keeps the lost attempt's records |
+| [twins-beside-shutdowns](twins-beside-shutdowns.md) | Launchers that are started twice, beside shutdowns and cuts, can give up or wait for good |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
 | [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocked a PE's last flush |
