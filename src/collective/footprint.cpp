@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace landfall {
+namespace {
+
+std::vector<Box> boxes_of(const Side& side, std::uint64_t buffer) {
+  std::vector<Box> all = side.packing.boxes(buffer);
+  if (side.packing.empty()) {
+    for (const Extent& piece : side.pieces())
+      all.emplace_back(Extent{buffer + piece.offset, piece.bytes});
+  }
+  std::ranges::sort(all, {}, [](const Box& box) { return box.hull().offset; });
+  return all;
+}
+
+}  // namespace
 
 Footprint::Footprint(const Side& side, const std::byte* buffer)
     : side_(&side), buffer_(reinterpret_cast<std::uintptr_t>(buffer)), hull_(side.callers_hull()) {
@@ -10,20 +23,16 @@ Footprint::Footprint(const Side& side, const std::byte* buffer)
 }
 
 const std::vector<Box>& Footprint::boxes() const {
-  if (!boxes_.empty()) return boxes_;
-  std::vector<Box> all = side_->packing.boxes(buffer_);
-  if (side_->packing.empty()) {
-    for (const Extent& piece : side_->pieces())
-      all.emplace_back(Extent{buffer_ + piece.offset, piece.bytes});
-  }
-  std::ranges::sort(all, {}, [](const Box& box) { return box.hull().offset; });
-  return boxes_ = std::move(all);
+  if (boxes_.empty()) boxes_ = boxes_of(*side_, buffer_);
+  return boxes_;
 }
 
+/// Not through boxes(): a plan asks without the lock, while another thread may be filling those.
 BlockAddresses Footprint::addresses() const {
   return {hull_, [this] {
-            std::vector<Extent> stretches(boxes().size());
-            std::ranges::transform(boxes(), stretches.begin(), &Box::hull);
+            const std::vector<Box> all = boxes_of(*side_, buffer_);
+            std::vector<Extent> stretches(all.size());
+            std::ranges::transform(all, stretches.begin(), &Box::hull);
             return stretches;
           }};
 }
