@@ -21,7 +21,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | Entry | Decision | Replaced |
 |---|---|---|
 | [cheaper-commit](cheaper-commit.md) | Teams choose their radix, and a lazy entry vote allows the blocks their time. Two witnesses in place of a confirmation were refused. | |
-| [repeated-step](repeated-step.md) | Neighbours borrow from 128 KiB in all, a rank keeps its last schedules, and each block has its own route. | |
+| [repeated-step](repeated-step.md) | Neighbours borrow from 128 KiB in all, and a rank keeps its last schedules. A patch gives each block its own route. | |
 | [blocks-are-puts](blocks-are-puts.md) | A block is a put to a region, on one transport for lanes and ranks. | |
 | [ordinary-memory](ordinary-memory.md) | Lanes read and write ordinary memory where it lies, behind a gate. | Its copies within a node |
 | [copy-or-lend](copy-or-lend.md) | Neighbours borrow ordinary memory too, copies have a fixed room, and the owner copies where the kernel may not. | Huge pages and tiles |
