@@ -53,7 +53,10 @@ struct JobMap {
                               std::chrono::milliseconds(20));
   }
   /// A step of small blocks is mostly over by then.
-  Duration small_step() const { return std::chrono::milliseconds(1) + 3 * sweep(nodes); }
+  Duration small_step(int node_count) const {
+    return std::chrono::milliseconds(1) + 3 * sweep(node_count);
+  }
+  Duration small_step() const { return small_step(nodes); }
 
   /// A rank's one-sided calls all take this lane, so each pair keeps to one connection.
   int lane_of_local(int local) const { return local % lanes; }

@@ -25,11 +25,14 @@ struct Area final : Region {
 class Endpoints : public testing::Test {
  protected:
   struct End {
-    End(int index, int nodes, std::uint64_t socket_bytes) : fake(index, nodes) {
+    End(int index, int nodes, std::uint64_t socket_bytes, int thread) : fake(index, nodes) {
+      // As peers, ranks then have the numbers of their nodes.
+      for (std::uint16_t rank = 0; thread == kRankSocket && rank < nodes; ++rank)
+        fake.job.places[rank] = {rank, 0};
       fake.job.mtu = 9000;
       fake.job.socket_bytes = socket_bytes;
       udp.emplace(fake.node, fake.status.threads[0].counts, fake.uplink,
-                  UdpEndpoint::Config{index, 0, 0, &heaps, [](int, Bytes) { return true; }});
+                  UdpEndpoint::Config{index, thread, 0, &heaps, [](int, Bytes) { return true; }});
       udp->begin(fake.now);
     }
 
@@ -42,8 +45,9 @@ class Endpoints : public testing::Test {
     std::array<Area, 2> areas;
   };
 
-  explicit Endpoints(int nodes = 3, std::uint64_t socket_bytes = 1 << 20) {
-    for (int node = 0; node < nodes; ++node) ends_.emplace_back(node, nodes, socket_bytes);
+  explicit Endpoints(int nodes = 3, std::uint64_t socket_bytes = 1 << 20, int thread = 0)
+      : thread_(thread) {
+    for (int node = 0; node < nodes; ++node) ends_.emplace_back(node, nodes, socket_bytes, thread);
     now_ = ends_[0].fake.now;
   }
 
@@ -64,8 +68,10 @@ class Endpoints : public testing::Test {
     if (end.is_paused) return false;
     end.udp->begin(now_ += std::chrono::microseconds(5));
     for (; !end.socket.empty() && end.socket.begin()->first <= now_;
-         end.socket.erase(end.socket.begin()))
-      end.udp->receive(end.socket.begin()->second, {});
+         end.socket.erase(end.socket.begin())) {
+      const auto& [arrived, message] = *end.socket.begin();
+      end.udp->receive(message, thread_ == kRankSocket ? now_ - arrived : Duration{});
+    }
     bool worked = end.udp->finish();
     for (const Outgoing& datagram : end.udp->egress().pending()) {
       worked = true;
@@ -106,6 +112,7 @@ class Endpoints : public testing::Test {
     return true;
   }
 
+  int thread_;
   std::deque<End> ends_;
   Time now_;
   std::vector<std::byte> data_ = std::vector<std::byte>(8 << 20);

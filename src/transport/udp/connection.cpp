@@ -95,6 +95,8 @@ void Connection::schedule_ack(const Header& header) {
     if (header.kind != Kind::reply && account_.has_all()) acks_.feed_back_at_once();
   } else if (header.kind == Kind::put) {
     acks_.feed_back_on_blocks_by(now + socket_.block_ack_delay);
+  } else if (header.kind == Kind::message) {
+    acks_.feed_back_by(now + socket_.vote_ack_delay);
   } else {
     acks_.feed_back_by(now + socket_.block_ack_delay);
   }
@@ -124,7 +126,7 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
   if (is_repeat && header.kind != Kind::ack) return;
   if (feedback.next >= feedback_next_) allowance_.set_standing(feedback.standing);
 
-  if (path.on_feedback(header, arrival)) {
+  if (path.on_feedback(header, arrival, socket_.is_of_rank)) {
     socket_.link.newest_echo =
         std::max(socket_.link.newest_echo, Path::echo_in(header, socket_.now));
     windows_.on_queueing(path.queueing(), path.is_distance());
@@ -153,6 +155,7 @@ void Connection::on_delivered(const Piece& piece) {
   allowance_.on_delivered(cost);
   windows_.on_delivery(cost);
   if (piece.need != LinkNeed::always) --needless_pieces_;
+  if (piece.kind == Kind::message) --votes_;
   if (piece.queue != nullptr) update(*piece.queue, [&] { piece.queue->on_acknowledged(cost); });
   if (!is_one_sided(piece.kind, piece.address)) return;
   --prompt_pieces_;
@@ -224,6 +227,12 @@ void Connection::close(BlockQueue& queue, Closing closing) {
   attend();
 }
 
+/// The longest that the peer sits on the acknowledgment of what is most urgent here.
+Duration Connection::peers_ack_delay() const {
+  if (prompt_pieces_ != 0 || !accesses_.empty() || socket_.is_lossy()) return kAckDelay;
+  return votes_ != 0 ? socket_.vote_ack_delay : socket_.block_ack_delay;
+}
+
 /// Brings the rotation and the timer up to date, after any change.
 void Connection::attend() {
   Path& path = outbox_.path();
@@ -231,9 +240,9 @@ void Connection::attend() {
   is_starved_ &= has_work;
   const bool was_waiting = std::exchange(is_waiting_, !outbox_.empty() || is_starved_);
   if (is_waiting_ && !was_waiting) path.begin_waiting(socket_.now);
-  const bool is_prompt = prompt_pieces_ != 0 || !accesses_.empty() || socket_.is_lossy();
-  path.set_ack_delay(is_prompt ? kAckDelay : socket_.block_ack_delay);
-  path.set_backlogged(has_work || !is_prompt);
+  const Duration ack_delay = peers_ack_delay();
+  path.set_ack_delay(ack_delay);
+  path.set_backlogged(has_work || ack_delay != kAckDelay);
 
   set_deadline();
   socket_.has_losses |= outbox_.has_losses();

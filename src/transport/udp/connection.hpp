@@ -42,6 +42,7 @@ struct SocketState {
   CongestionWindow first_window;  ///< Of each connection.
   std::uint64_t first_number;
   Duration block_ack_delay;
+  Duration vote_ack_delay;
   Duration notice_delay;
   bool is_of_rank = false;
   /// The flows of many ranks fill all paths by chance, and a firewall would have to track each
@@ -152,6 +153,7 @@ class Connection {
   void take_feedback(const Datagram& datagram, const Arrival& arrival);
   void on_delivered(const Piece& piece);
   bool may_ride_on_blocks() const;
+  Duration peers_ack_delay() const;
   void attend();
   void set_deadline();
 
@@ -215,7 +217,8 @@ class Connection {
   Outbox outbox_;
   Allowance allowance_;
   Windows windows_;
-  std::size_t prompt_pieces_ = 0;    ///< Those whose acknowledgment the peer does not put off.
+  std::size_t prompt_pieces_ = 0;  ///< Those whose acknowledgment the peer does not put off.
+  std::size_t votes_ = 0;
   std::size_t needless_pieces_ = 0;  ///< Those with LinkNeed::at_standstill.
   std::uint64_t awaited_ = 0;        ///< Bytes of replies. They count in the asker's windows.
   std::uint64_t unclocked_ = 0;      ///< The cost sent since an acknowledgment was last asked for.

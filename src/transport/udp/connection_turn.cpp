@@ -64,6 +64,7 @@ void Connection::post(const Access& access) {
 
 void Connection::send_free(Piece piece) {
   if (piece.need != LinkNeed::always) ++needless_pieces_;
+  if (piece.kind == Kind::message) ++votes_;
   if (socket_.is_lossy()) piece.flags |= kAckNow;
   if (piece.kind == Kind::message && free_pieces_.empty() && has_room()) {
     launch(std::move(piece));

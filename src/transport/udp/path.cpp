@@ -13,6 +13,8 @@ constexpr Duration kUrgentProbePeriod = milliseconds(50);
 constexpr Duration kLeastAllowance = microseconds(300);
 constexpr Duration kMostAllowance = milliseconds(100);
 constexpr int kMostDoublings = 10;
+/// A rank that leaves its socket unread for longer is computing, and not busy with its step.
+constexpr Duration kAbsence = milliseconds(1);
 
 }  // namespace
 
@@ -28,7 +30,7 @@ Time Path::echo_in(const Header& header, Time now) {
   return now - microseconds(stamp_of(now) - header.feedback.echo);
 }
 
-bool Path::on_feedback(const Header& header, const Arrival& arrival) {
+bool Path::on_feedback(const Header& header, const Arrival& arrival, bool may_be_away) {
   const Feedback& feedback = header.feedback;
   const Time now = arrival.read;
   const Time echo = echo_in(header, now);
@@ -47,13 +49,19 @@ bool Path::on_feedback(const Header& header, const Arrival& arrival) {
   // A pause of either end is no reason to probe lazily afterwards.
   const Duration sample =
       std::clamp<Duration>(now - echo - feedback.held.get(), {}, kFullProbePeriod);
-  if (least_round_trip_ == Duration::max()) round_trip_ = sample;
-  least_round_trip_ = std::min(least_round_trip_, sample);
-  spread_ += (std::chrono::abs(sample - round_trip_) - spread_) / 4;
-  round_trip_ += (sample - round_trip_) / 8;
   const Duration at_peer = feedback.waited.get() + feedback.held.get();
-  if (feedback.waited.is_exact())
-    time_queue(header, std::max(arrival.queued - echo - at_peer, Duration{}));
+  const Duration in_network = std::max(arrival.queued - echo - at_peer, Duration{});
+  const Duration unread = feedback.waited.get() + (now - arrival.queued);
+  const Duration answer = may_be_away && unread > kAbsence ? std::min(in_network, sample) : sample;
+  if (least_round_trip_ == Duration::max()) {
+    round_trip_ = sample;
+    answer_time_ = answer;
+  }
+  least_round_trip_ = std::min(least_round_trip_, sample);
+  round_trip_ += (sample - round_trip_) / 8;
+  spread_ += (std::chrono::abs(answer - answer_time_) - spread_) / 4;
+  answer_time_ += (answer - answer_time_) / 8;
+  if (feedback.waited.is_exact()) time_queue(header, in_network);
   return true;
 }
 
@@ -94,7 +102,7 @@ Time Path::small_probe_at() const {
     const Time proof = suspect_sent_ + reorder_allowance_ + microseconds(5);
     if (last_sent_ < proof) return proof;
   }
-  Duration wait = round_trip_ + 2 * spread_ + least_wait_;
+  Duration wait = answer_time_ + 2 * spread_ + least_wait_;
   // At the end of a transfer the queues that stretched the round trip are draining.
   if (!backlogged_ && least_round_trip_ < wait)
     wait = std::min(wait, 2 * least_round_trip_ + least_wait_);

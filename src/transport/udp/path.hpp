@@ -31,8 +31,9 @@ class Path {
   static Time echo_in(const Header& header, Time now);
   /// From then until it reached the peer's socket, in microseconds, plus the offset of the clocks.
   static std::uint32_t way_out_in(const Header& header);
-  /// True if that is news, and so has timed the path anew.
-  bool on_feedback(const Header& header, const Arrival& arrival);
+  /// True if that is news, and so has timed the path anew. Ends that `may_be_away` leave their
+  /// sockets unread while they compute.
+  bool on_feedback(const Header& header, const Arrival& arrival, bool may_be_away = false);
   /// Something new was acknowledged or granted.
   void on_progress(Time now);
   /// The peer has heard what we need it to hear, in a datagram that left at `sent`. Its silence
@@ -43,6 +44,8 @@ class Path {
 
   Duration reorder_allowance() const { return reorder_allowance_; }
   Duration round_trip() const { return round_trip_; }
+  /// The round trip between ends that read their sockets. Timers follow this one.
+  Duration answer_time() const { return answer_time_; }
   Duration least_round_trip() const { return least_round_trip_; }
   /// How long the datagram that was last timed waited on its way to the peer's socket. A node's
   /// incoming queue delays its acknowledgments too, and sending less would not shorten that.
@@ -77,7 +80,8 @@ class Path {
 
   Duration least_wait_{};
   Duration round_trip_{};
-  Duration spread_ = std::chrono::microseconds(500);
+  Duration answer_time_{};
+  Duration spread_ = std::chrono::microseconds(500);  ///< Of that.
   Duration least_round_trip_ = Duration::max();
   Duration least_in_network_ = Duration::max();  ///< Without the waits in both sockets.
   std::uint32_t least_way_out_ = 0;              ///< In microseconds, plus the clocks' offset.

@@ -24,10 +24,12 @@ inline constexpr Duration kTurnPatience = std::chrono::milliseconds(50);
 // Acknowledging.
 /// How long that of a one-sided call waits for more to say, or for a train that goes its way.
 inline constexpr Duration kAckDelay = std::chrono::microseconds(700);
-/// That of a block or a vote is needed only to find a lost tail. It waits for so many usual round
+/// That of a block is needed only to find a lost tail. It waits for so many usual round
 /// trips, or for JobMap::small_step(), by when a commit or other data has mostly made it needless.
 inline constexpr int kRoundTripsPerAck = 8;
 inline constexpr Duration kLongestAckDelay = std::chrono::milliseconds(100);
+/// A node votes to few others in any job, so that of a vote waits as in a job of so many nodes.
+inline constexpr int kNodesPerVoteAck = 8;
 /// One that is asked for, or reports a gap, waits for this part of a round trip. That halved the
 /// lone acknowledgments between 32 machines.
 inline constexpr int kWaitsPerRoundTrip = 4;

@@ -31,6 +31,11 @@ CongestionWindow window_of(std::uint64_t first, const JobMap& job, int thread, D
   return {first, kAmpleFlight / sharers, queueing, kNodeFlight / sockets};
 }
 
+Duration vote_ack_delay(const JobMap& job, Duration block_ack_delay) {
+  const Duration among_few = job.small_step(std::min(job.nodes, kNodesPerVoteAck));
+  return block_ack_delay * among_few.count() / job.small_step().count();
+}
+
 }  // namespace
 
 UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink, Config config)
@@ -48,6 +53,7 @@ UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink,
               .first_window = window_of(kFirstFlight, node.job, config_.thread, kLongQueue),
               .first_number = config_.first_number,
               .block_ack_delay = node.job.small_step(),
+              .vote_ack_delay = vote_ack_delay(node.job, node.job.small_step()),
               .notice_delay = node.job.small_step() / 4,
               .is_of_rank = config_.thread == kRankSocket,
               .may_race = config_.thread != kRankSocket || node.ranks.size() <= kMostRacingRanks,
@@ -116,6 +122,7 @@ void UdpEndpoint::begin(Time now) {
   socket_.block_ack_delay =
       std::max(node_.job.small_step(),
                std::min(kRoundTripsPerAck * socket_.usual_round_trip, kLongestAckDelay));
+  socket_.vote_ack_delay = vote_ack_delay(node_.job, socket_.block_ack_delay);
   if (socket_.credit.needy().empty()) credit_stall_.restart(now);
   egress_.begin(now);
 }
@@ -323,6 +330,7 @@ void UdpEndpoint::review_inflow() {
   if (transit_.is_due(socket_.now)) {
     LeastTime best;
     Duration sum{};
+    Duration answer_times{};
     int paths = 0;
     for (const auto& each : connections_) {
       // A socket that only receives cannot time its paths, but the node's votes have.
@@ -330,11 +338,12 @@ void UdpEndpoint::review_inflow() {
       if (each->path().least_round_trip() == Duration::max()) continue;
       best.keep_least(each->path().least_round_trip());
       sum += each->path().round_trip();
+      answer_times += each->path().answer_time();
       ++paths;
     }
-    const Duration usual = sum / std::max(paths, 1);
-    in_transit_ = transit_.estimate(socket_.now, best.get(), usual);
-    node_.status.usual_round_trip.store(usual, std::memory_order_relaxed);
+    paths = std::max(paths, 1);
+    in_transit_ = transit_.estimate(socket_.now, best.get(), sum / paths);
+    node_.status.usual_round_trip.store(answer_times / paths, std::memory_order_relaxed);
     review_nap();
   }
   const std::uint64_t share = inflow.share() + kLongPathGain * transit_.on_wire();
