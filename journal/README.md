@@ -38,6 +38,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [step-protocol](step-protocol.md) | Blocks leave once their two ends are ready, and nodes vote by recursive k-ing. | Its part on sockets, by the two above |
 | [who-sends](who-sends.md) | Where ranks drive, one sends a target the small blocks of its whole node. | |
 | [timers](timers.md) | Timers grow with the job, so that none fires in a healthy small step. | |
+| [tails](tails.md) | A loss costs about 2 ms while ranks compute, and a receiver divides its switch port's queue among its senders. | |
 | [small-steps](small-steps.md) | What barriers, broadcasts and halos cost, and why. | |
 | [turns](turns.md) | Ranks on shared cores move a pencil's blocks themselves, and yield to each other instead of sleeping. | |
 | [mid-size-allreduce](mid-size-allreduce.md) | A reduction of a few KiB takes one step. | |

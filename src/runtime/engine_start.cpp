@@ -257,6 +257,7 @@ void EngineStart::configure(EngineConfig& config, const std::vector<Announcement
   config.network = settings_.network;
   config.seed = settings_.seed;
   config.offload = settings_.offload;
+  config.dscp = settings_.dscp;
   config.fabric = fabric_config_of(settings_);
   config.cpus = topology_.cpus;
   config.card_cpus = card_cpus_;

@@ -32,6 +32,7 @@ struct Settings {
   std::string provider;                   ///< PROVIDER
   int radix = 0;                          ///< RADIX
   bool offload = false;                   ///< OFFLOAD
+  int dscp = 0;                           ///< DSCP
   std::uint64_t socket_buffer_bytes = 0;  ///< SOCKET_BUFFER: what to ask for.
   std::string timeline;                   ///< TIMELINE: a file's path.
   std::string job;                        ///< JOB: the name that its checkpoints belong to.

@@ -11,6 +11,7 @@
 #include "shm/links.hpp"
 #include "shm/outflow.hpp"
 #include "shm/path_limits.hpp"
+#include "shm/port_room.hpp"
 #include "shm/rank_queues.hpp"
 #include "shm/step_filter.hpp"
 #include "shm/turns.hpp"
@@ -167,6 +168,7 @@ struct NodeStatus {
   std::array<ThreadStatus, kMaxLanes + 1> threads;
   Turns turns;
   Inflow inflow;
+  PortRoom port_room;
   alignas(kCacheLine) Outflow outflow;
   /// Under load, as the socket that has last taken data sees it. Votes wait in the same queues.
   alignas(kCacheLine) std::atomic<Duration> usual_round_trip;

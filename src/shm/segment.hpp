@@ -30,6 +30,7 @@ struct EngineConfig {
   NetworkProfile network;
   std::uint64_t seed;
   bool offload;
+  int dscp;
   FabricConfig fabric;
   std::uint64_t streaming_bytes;  ///< A receive area this large is written past the cache.
   std::uint64_t staging_bytes;    ///< What a rank stages, unless a long path needs more.

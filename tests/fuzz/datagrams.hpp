@@ -34,9 +34,9 @@ inline Header draw_header(FuzzedDataProvider& input, Time now) {
           .feedback = {.next = draw<std::uint64_t>(input, 8),
                        .demand = draw<std::uint32_t>(input, 1 << 20),
                        .granted = draw<std::uint32_t>(input, 1 << 20),
-                       .standing = draw<std::uint32_t>(input, 1 << 20),
+                       .limits = draw<std::uint32_t>(input, 1 << 20),
                        .echo = stamp_of(now) - draw<std::uint32_t>(input, 255),
-                       .flags = draw<std::uint16_t>(input, 7)}};
+                       .flags = draw<std::uint16_t>(input, 63)}};
 }
 
 inline constexpr Arguments kSum{Operation::allreduce, 0, Scalar::i32, Reduction::sum, 0, 8};

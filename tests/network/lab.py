@@ -88,11 +88,12 @@ class NetworkTest(harness.LaunchTest):
         return size / packets
 
 
-def main():
+def main(needs_root=False):
     if "IN_SANDBOX" in os.environ:
         harness.main()
-    if subprocess.run([*SANDBOX, "true"], check=False).returncode != 0:
+    sandbox = ["unshare", "--net"] if needs_root else SANDBOX
+    if subprocess.run([*sandbox, "true"], check=False).returncode != 0:
         print("this user may not make network namespaces")
         sys.exit(1 if os.environ.get("CI") == "true" else harness.SKIPPED)
     environment = {**os.environ, "IN_SANDBOX": "", "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
-    os.execvpe(SANDBOX[0], [*SANDBOX, sys.executable, "-B", *sys.argv], environment)
+    os.execvpe(sandbox[0], [*sandbox, sys.executable, "-B", *sys.argv], environment)

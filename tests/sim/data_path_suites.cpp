@@ -58,6 +58,83 @@ void run_short_queue(std::uint64_t seed, Dice& dice, const Player& play) {
   }
 }
 
+namespace {
+
+constexpr std::uint64_t kBytesPerPort = 2 << 20;
+
+/// The busiest port carries that in each step, which is an alltoall or a gather.
+Scenario draw_full_ports(Dice& dice) {
+  const int nodes = dice.one_of({4, 8, 16, 32});
+  const int ranks_per_node = std::min(dice.one_of({1, 2}), 32 / nodes);
+  const bool gathers = nodes > 8 || dice.chance(0.5);
+  const int blocks = (nodes - 1) * ranks_per_node * (gathers ? 1 : ranks_per_node);
+  Scenario scenario = draw_bulk(dice, nodes, ranks_per_node, kBytesPerPort / blocks / 8 * 8);
+  scenario.bulk_pattern = gathers ? Pattern::gather : Pattern::alltoall;
+  scenario.mtu = dice.one_of({1500, 9000});
+  scenario.forced_crowding = 1;
+  scenario.longest_think = 100us;
+  scenario.weather.delay = 20us;
+  scenario.weather.port_rate = 1'000'000'000;
+  scenario.weather.port_room = 128 << 10;
+  return scenario;
+}
+
+struct SteadyState {
+  double time;  ///< As a multiple of what the busiest port needs.
+  double resent_percent;
+  double marked_percent;
+};
+
+/// Of the steps after the first five, which find the limit.
+SteadyState play_steadily(Scenario scenario, const Player& play) {
+  constexpr int kSteps = 15;
+  scenario.rounds = 5;
+  const Outcome start = play(scenario);
+  scenario.rounds += kSteps;
+  const Outcome whole = play(scenario);
+  const double need = kSteps * 8.0 * kBytesPerPort / scenario.weather.port_rate;
+  const double percent = 100.0 / static_cast<double>(whole.datagrams - start.datagrams);
+  const SteadyState state{std::chrono::duration<double>(whole.length - start.length).count() / need,
+                          (1.0 * whole.resent - 1.0 * start.resent) * percent,
+                          (1.0 * whole.marked - 1.0 * start.marked) * percent};
+  fmt::print("ports: {:.2f} times the link's need, {:.1f}% resent and {:.0f}% marked in {}\n",
+             state.time, state.resent_percent, state.marked_percent, describe(scenario));
+  if (state.time > 1.5) throw Violation("steps take {:.2f} times the link's need", state.time);
+  return state;
+}
+
+}  // namespace
+
+void run_full_ports(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const double resent = play_steadily(draw_full_ports(dice), play).resent_percent;
+  if (resent >= 3) throw Violation("{:.1f}% are resent", resent);
+}
+
+void run_marking_ports(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  Scenario scenario = draw_full_ports(dice);
+  scenario.weather.port_room = 4 << 20;
+  scenario.weather.port_marks_from = 96 << 10;
+  const double marked = play_steadily(scenario, play).marked_percent;
+  if (marked >= 15) throw Violation("{:.0f}% find a long queue", marked);
+}
+
+void run_full_port_faults(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
+  const int nodes = dice.between(2, 6);
+  Scenario scenario = draw_job(dice, nodes * dice.between(1, 2), nodes);
+  scenario.work = dice.one_of({Scenario::Work::mixed, Scenario::Work::entangled});
+  scenario.call_bytes = 4 << 20;
+  scenario.rounds = 12;
+  scenario.weather.loss = dice.one_of({0.0, 0.01});
+  scenario.weather.port_rate = 1'000'000'000;
+  scenario.weather.port_room = dice.one_of({96 << 10, 256 << 10});
+  scenario.weather.port_marks_from = dice.one_of({0, 1, 32 << 10});
+  if (dice.chance(0.7)) {
+    scenario.faults = {draw_fault(dice, scenario, draw_fault_type(dice))};
+    scenario.faults[0].armed_by += 6;
+  }
+  play(scenario);
+}
+
 void run_prompt(std::uint64_t /*seed*/, Dice& dice, const Player& play) {
   const int nodes = dice.between(2, 8);
   Scenario scenario = draw_job(dice, nodes * dice.between(1, 4), nodes);

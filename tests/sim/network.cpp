@@ -201,6 +201,9 @@ std::optional<Time> Network::pass_shallow_ports(int from, int to, Time time, std
     if (*busy_until + on_wire > time + time_of(weather.port_room)) return std::nullopt;
     *busy_until = std::max(*busy_until, time) + on_wire;
   }
+  if (weather.port_marks_from != 0 && bytes > sizeof(Header) &&
+      ways_in_[to] > time + on_wire + time_of(weather.port_marks_from))
+    on_mark(to, bytes);
   return std::max(ways_out_[from], ways_in_[to]);
 }
 

@@ -69,6 +69,9 @@ class Network final : Actor {
   /// Tells the judges if a datagram that a lane gives to its rings needs a dead link.
   void watch_fabric(int from, const Outgoing& datagram);
 
+  /// Stands in for the socket that reads the mark. So a node learns of it before the datagram.
+  std::function<void(int node, std::size_t bytes)> on_mark;
+
   /// How many datagrams have found their socket full.
   std::uint64_t overflows() const;
 

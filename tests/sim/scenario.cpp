@@ -159,6 +159,8 @@ std::string describe(const Scenario& scenario) {
     text += fmt::format("; a slow port of {} bit/s in and {} out", weather.slow_rate_in,
                         weather.slow_rate_out);
   }
+  if (weather.port_marks_from != 0)
+    text += fmt::format("; marks from {} bytes", weather.port_marks_from);
   if (weather.port_rate != 0) {
     text += fmt::format("; ports of {} bit/s that queue {} bytes; {} open sums", weather.port_rate,
                         weather.port_room, scenario.open_sums);

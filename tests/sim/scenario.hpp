@@ -38,8 +38,9 @@ struct Weather {
   std::uint64_t room_in = 0;  ///< Bytes. If not 0, the inward queue does drop what exceeds them.
   /// Bits a second, each way, of every node's port. 0: no limit.
   std::uint64_t port_rate = 0;
-  std::uint64_t port_room = 0;  ///< The bytes that such a port queues. It drops the rest.
-  int path_mtu = 65535;         ///< Larger packets vanish without a word.
+  std::uint64_t port_room = 0;        ///< The bytes that such a port queues. It drops the rest.
+  std::uint64_t port_marks_from = 0;  ///< If not 0, it marks with ECN what finds more bytes there.
+  int path_mtu = 65535;               ///< Larger packets vanish without a word.
 };
 
 struct Fault {

@@ -58,6 +58,10 @@ class World final : Actor {
         fabric_(stage_, network_),
         pending_(scenario.faults) {
     stage_.on_moment = [this](int node) { on_moment(node); };
+    network_.on_mark = [this](int node, std::size_t bytes) {
+      ++marked_;
+      engines_[node].status().port_room.on_marked(bytes);
+    };
     for (int node = 0; node < job_.nodes; ++node) add_engine(node);
     for (int rank = 0; rank < job_.ranks; ++rank) {
       Engine& engine = engines_[job_.places[rank].node];
@@ -93,6 +97,7 @@ class World final : Actor {
       for (const LocalRank& local : engine.node().ranks) count(local.queues->counts);
     }
     outcome.engine_bytes = allocated - allocated_bytes();
+    outcome.marked = marked_;
     outcome.overflows = network_.overflows();
     outcome.most_tree_messages = network_.most_tree_messages();
     outcome.most_deposits = network_.most_deposits();
@@ -266,6 +271,7 @@ class World final : Actor {
 
   std::vector<Fault> pending_;
   std::uint64_t moments_ = 0;
+  std::uint64_t marked_ = 0;
   int last_call_ = -1;
   bool alarmed_ = false;
   Time struck_at_;

@@ -15,6 +15,7 @@ struct Outcome {
   std::uint64_t datagrams = 0;
   std::uint64_t resent = 0;
   std::uint64_t overflows = 0;  ///< Datagrams that found their socket full.
+  std::uint64_t marked = 0;     ///< With ECN.
   std::uint64_t most_tree_messages = 0;
   std::uint64_t most_deposits = 0;
   std::uint64_t engine_bytes = 0;  ///< What all ranks, lanes and controls had allocated at the end.

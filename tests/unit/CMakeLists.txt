@@ -12,7 +12,7 @@ target_sources(unit_tests PRIVATE exposed_memory_test.cpp loans_test.cpp process
 target_sources(unit_tests PRIVATE grid_test.cpp)
 target_sources(unit_tests PRIVATE engine_loop_test.cpp rings_test.cpp)
 target_sources(unit_tests PRIVATE huge_pages_test.cpp vitals_test.cpp wide_sum_test.cpp)
-target_sources(unit_tests PRIVATE refused_trains_test.cpp home_core_test.cpp lost_tail_test.cpp)
+target_sources(unit_tests PRIVATE refused_trains_test.cpp home_core_test.cpp lost_tail_test.cpp port_room_test.cpp)
 target_sources(unit_tests PRIVATE page_pipe_test.cpp sending_trials_test.cpp)
 target_link_options(unit_tests PRIVATE LINKER:--wrap=vmsplice,--wrap=splice)
 target_link_options(unit_tests PRIVATE LINKER:--wrap=sendmmsg,--wrap=setsockopt,--wrap=sched_setaffinity)

@@ -27,7 +27,7 @@ class LaneHandler : public testing::Test {
   Header ack_of(std::uint64_t next) const {
     return {.kind = Kind::ack,
             .feedback = {.next = next,
-                         .standing = 1 << 19,
+                         .limits = 1 << 19,
                          .echo = stamp_of(fake_.now),
                          .flags = Feedback::kHasEcho}};
   }

@@ -61,5 +61,14 @@ TEST_F(LostTail, AVoteIsMendedSoonAmong256Nodes) {
   EXPECT_LT(time_to_resend(Kind::message), milliseconds(4));
 }
 
+TEST_F(LostTail, ABlockIsMendedSoonAmong256Nodes) {
+  for (End& end : ends_) end.fake.job.nodes = 256;
+  step_in_turn(milliseconds(30));
+  for (const int rank : {0, 1}) open(rank, 99);
+  write(1, block().size(), 99);
+  udp(1).write(99, {0, 0, 0, block()});
+  EXPECT_LT(time_to_resend(Kind::put), milliseconds(4));
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -62,6 +62,7 @@ class BlockQueue {
   void on_silence();
   /// Whether the peer has sent more than it has been sent. The reply needs no window.
   bool owes_reply() const { return balance_ > 0; }
+  bool expects_reply() const { return balance_ < 0; }
   /// What is unacknowledged, but does not count as in flight, since the peer has sent as much.
   std::uint64_t answered() const {
     return unacknowledged_ - std::clamp<std::int64_t>(-balance_, 0, unacknowledged_);

@@ -124,11 +124,15 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
   // The datagrams of one train all say the same.
   const bool is_repeat = header.stamp == feedback_stamp_ && feedback.next == feedback_next_;
   if (is_repeat && header.kind != Kind::ack) return;
-  if (feedback.next >= feedback_next_) allowance_.set_standing(feedback.standing);
+  if (feedback.next >= feedback_next_) {
+    allowance_.set_standing(feedback.standing());
+    port_share_.set(feedback.port_share());
+  }
 
   if (path.on_feedback(header, arrival, socket_.is_of_rank)) {
     socket_.link.newest_echo =
         std::max(socket_.link.newest_echo, Path::echo_in(header, socket_.now));
+    port_share_.on_queueing(path.queueing());
     windows_.on_queueing(path.queueing(), path.is_distance());
     socket_.egress.meter().on_queueing(socket_.egress.node_of(peer()), feedback.echo_route().rail,
                                        path.queueing());
@@ -146,6 +150,7 @@ void Connection::take_feedback(const Datagram& datagram, const Arrival& arrival)
   if (!outbox_.acknowledge(datagram, Path::echo_in(header, socket_.now), socket_.now,
                            [&](const Piece& piece) { on_delivered(piece); }))
     return socket_.counts.rejected.add();
+  is_missed_ |= (feedback.flags & Feedback::kMisses) != 0;
   feedback_stamp_ = header.stamp;
   feedback_next_ = std::max(feedback_next_, feedback.next);
 }
@@ -154,6 +159,7 @@ void Connection::on_delivered(const Piece& piece) {
   const std::uint64_t cost = cost_of(piece);
   allowance_.on_delivered(cost);
   windows_.on_delivery(cost);
+  port_share_.on_delivery(cost, socket_.now);
   if (piece.need != LinkNeed::always) --needless_pieces_;
   if (piece.kind == Kind::message) --votes_;
   if (piece.queue != nullptr) update(*piece.queue, [&] { piece.queue->on_acknowledged(cost); });
@@ -229,7 +235,9 @@ void Connection::close(BlockQueue& queue, Closing closing) {
 
 /// The longest that the peer sits on the acknowledgment of what is most urgent here.
 Duration Connection::peers_ack_delay() const {
-  if (prompt_pieces_ != 0 || !accesses_.empty() || socket_.is_lossy()) return kAckDelay;
+  if (prompt_pieces_ != 0 || !accesses_.empty() || socket_.is_lossy() || port_share_.is_limited() ||
+      is_missed_)
+    return kAckDelay;
   return votes_ != 0 ? socket_.vote_ack_delay : socket_.block_ack_delay;
 }
 
@@ -238,6 +246,7 @@ void Connection::attend() {
   Path& path = outbox_.path();
   const bool has_work = !accesses_.empty() || !block_queues_.empty();
   is_starved_ &= has_work;
+  is_missed_ &= !outbox_.empty();
   const bool was_waiting = std::exchange(is_waiting_, !outbox_.empty() || is_starved_);
   if (is_waiting_ && !was_waiting) path.begin_waiting(socket_.now);
   const Duration ack_delay = peers_ack_delay();
@@ -290,9 +299,19 @@ Feedback Connection::report(Route route) {
   feedback.set_route(route);
   feedback.demand = static_cast<std::uint32_t>(allowance_.demand());
   feedback.granted = static_cast<std::uint32_t>(account_.granted);
-  feedback.standing = static_cast<std::uint32_t>(account_.standing);
+  feedback.set_limits(account_.standing, socket_.port_shares.share_of(account_));
   if (path().queueing() > kLongQueue) feedback.flags |= Feedback::kQueued;
+  if (port_share_.fills_link()) feedback.flags |= Feedback::kFillsLink;
   return feedback;
+}
+
+void Connection::report_miss() {
+  Header header;
+  Inbox::Bits words;
+  const Bytes bits = socket_.egress.keep(inbox_.describe(header, words));
+  header.feedback = report(routes_.for_pieces(0, 0, socket_.now));
+  header.feedback.flags |= Feedback::kMisses;
+  socket_.egress.send(peer(), header, bits);
 }
 
 /// Each probe is answered on the rail that it came by. A peer that has long waited is answered on

@@ -9,6 +9,7 @@
 #include "transport/udp/credit.hpp"
 #include "transport/udp/egress.hpp"
 #include "transport/udp/outbox.hpp"
+#include "transport/udp/port_share.hpp"
 #include "transport/udp/windows.hpp"
 
 namespace landfall {
@@ -38,6 +39,7 @@ struct SocketState {
   Counts& counts;
   PieceHandler& handler;
   Credit credit;
+  PortShares port_shares;
   SharedLink link;
   CongestionWindow first_window;  ///< Of each connection.
   std::uint64_t first_number;
@@ -60,6 +62,7 @@ struct SocketState {
   /// Of each connection, so that a look at all of them touches little memory.
   std::vector<Time> deadlines = {};
   Time next_poll = kNever;
+  Time next_paced_turn = kNever;     ///< Of the connections that wait for their PortShare.
   int probing = 0;                   ///< How many connections await the answer to a probe.
   std::uint64_t queues_stopped = 0;  ///< How often a BlockQueue has left room for another.
   Time lossy_until = {};
@@ -127,6 +130,9 @@ class Connection {
   void seek_route(std::uint8_t more_flags = 0);
 
   void send_ack(const SpeedReport& speeds = {});
+  /// Has the peer probe at once for what it has out.
+  void report_miss();
+  bool has_all_announced() const { return account_.has_all(); }
   /// Sends the acknowledgment and the probe that are due. In a `hurry`, all that it owes is.
   void poll(bool hurry);
   bool has_received(std::uint64_t number) const {
@@ -176,6 +182,9 @@ class Connection {
   void fill_train(BlockQueue& queue);
   void ask(BlockQueue& queue);
   bool may_reply() const;
+  bool port_admits();
+  void on_new_work();
+  std::uint64_t largest_train() const;
   bool windows_admit() { return windows_.admit(socket_.egress.pacer(), socket_.now); }
   void on_admitted() { windows_.on_admitted(allowance_.in_flight() + awaited_, socket_.now); }
   bool has_room() const;
@@ -217,6 +226,7 @@ class Connection {
   Outbox outbox_;
   Allowance allowance_;
   Windows windows_;
+  PortShare port_share_;
   std::size_t prompt_pieces_ = 0;  ///< Those whose acknowledgment the peer does not put off.
   std::size_t votes_ = 0;
   std::size_t needless_pieces_ = 0;  ///< Those with LinkNeed::at_standstill.
@@ -237,6 +247,7 @@ class Connection {
   // Waiting for the peer.
   bool is_waiting_ = false;  ///< For an acknowledgment, or for credit.
   bool is_probing_ = false;
+  bool is_missed_ = false;       ///< The peer has said that it waits for what is out.
   bool is_starved_ = false;      ///< It has asked for credit,
   bool may_have_credit_ = true;  ///< and has had news or new work since.
   mutable Time excused_at_{};    ///< When it was last seen to wait for nothing that is missed.

@@ -56,6 +56,7 @@ Header header_of(std::uint64_t number, const Piece& piece, const Feedback& feedb
 }  // namespace
 
 void Connection::post(const Access& access) {
+  on_new_work();
   queued_accesses_ += cost_of(access);
   open_accesses_ += cost_of(access);
   accesses_.push(access);
@@ -82,9 +83,15 @@ void Connection::send_reply(Piece piece) {
 
 void Connection::serve(BlockQueue& queue) {
   if (std::exchange(queue.in_rotation, true)) return;
+  if (!queue.has_sent) on_new_work();
   block_queues_.push(&queue);
   may_have_credit_ = true;
   attend();
+}
+
+void Connection::on_new_work() {
+  if (accesses_.empty() && block_queues_.empty())
+    port_share_.on_start(socket_.now, socket_.egress.random());
 }
 
 bool Connection::has_unsent() const {
@@ -135,8 +142,10 @@ std::size_t Connection::resend() {
         }
         const std::optional<Bytes> payload = payload_of(std::span(&piece, 1));
         if (!payload) return piece.payload().size();
-        const std::size_t to = socket_.egress.resend(
-            peer(), header_of(number, piece, report(how.route), kAckNow), *payload, from);
+        Header header = header_of(number, piece, report(how.route), kAckNow);
+        if (!how.was_overtaken && port_share_.is_drop(number))
+          header.feedback.flags |= Feedback::kWasDropped;
+        const std::size_t to = socket_.egress.resend(peer(), header, *payload, from);
         sent += sizeof(Header) + to - std::min(from, to);
         return to;
       });
@@ -169,11 +178,13 @@ std::size_t Connection::send_train() {
 std::size_t Connection::send_accesses() {
   if (accesses_.empty()) return 0;
   const bool is_trickle = open_accesses_ + awaited_ <= kTrickle;
-  if ((!is_trickle && !windows_admit()) || !has_credit_for_train(queued_accesses_)) return 0;
+  if ((!is_trickle && !(port_admits() && windows_admit())) ||
+      !has_credit_for_train(queued_accesses_))
+    return 0;
   std::vector<Piece>& small = socket_.small_pieces;
   std::size_t sent = 0;
   std::size_t large_bytes = 0;
-  const std::uint64_t most = is_trickle ? kTrainBytes : windows_.largest_train();
+  const std::uint64_t most = is_trickle ? kTrainBytes : largest_train();
   for (std::size_t count = 1; count < kTrainDatagrams; ++count) {
     const OpenAccess* access = accesses_.front();
     if (access == nullptr) break;
@@ -188,6 +199,7 @@ std::size_t Connection::send_accesses() {
     accesses_.advance(bytes);
     announce();
     sent += size;
+    if (!is_trickle && port_share_.is_limited()) piece.flags |= kAckNow;
     if (is_small) {
       small.push_back(std::move(piece));
       continue;
@@ -197,7 +209,9 @@ std::size_t Connection::send_accesses() {
     launch(std::move(piece));
     large_bytes += size;
   }
-  if (sent != 0 && !is_trickle) on_admitted();
+  if (sent == 0 || is_trickle) return sent;
+  on_admitted();
+  port_share_.on_train(sent, allowance_.in_flight());
   return sent;
 }
 
@@ -213,7 +227,7 @@ std::size_t Connection::send_blocks(BlockQueue& queue, bool is_first) {
   const std::uint64_t in_flight_before = allowance_.in_flight();
   const bool is_last_flight = socket_.is_last_flight() && may_reply();
   const bool passes_windows = is_last_flight || (queue.owes_reply() && may_reply());
-  if ((passes_windows || windows_admit()) &&
+  if (port_admits() && (passes_windows || windows_admit()) &&
       (queue.ready_cost() == 0 || has_credit_for_train(queue.ready_cost())))
     fill_train(queue);
   // It may visit every queue, and one that sends nothing leaves the demand as it was.
@@ -230,12 +244,14 @@ std::size_t Connection::send_blocks(BlockQueue& queue, bool is_first) {
   const std::uint64_t cost = allowance_.in_flight() - in_flight_before;
   if (!passes_windows && cost != 0) on_admitted();
   socket_.credit.trade(account_, cost);
+  if (cost != 0) port_share_.on_train(cost, allowance_.in_flight());
   unclocked_ += cost;
   const bool needs_window =
       !is_last_flight && windows_.are_short_for(queue.cost(), socket_.block_backlog);
   const bool is_due =
       !queue.has_work() || unclocked_ >= windows_.ack_stride(socket_.rotation.size());
-  if ((needs_window && is_due) || (socket_.is_lossy() && !queue.has_work())) {
+  if ((needs_window && is_due) || (socket_.is_lossy() && !queue.has_work()) ||
+      port_share_.is_limited()) {
     train.back().flags |= kAckNow;
     unclocked_ = 0;
   }
@@ -248,7 +264,7 @@ void Connection::fill_train(BlockQueue& queue) {
   std::vector<Piece>& train = socket_.train;
   const std::size_t max_payload = socket_.egress.max_payload(peer());
   // The pacer sees a piece only when it is launched.
-  const std::uint64_t most = socket_.egress.pacer().rate() != 0 ? 0 : windows_.largest_train();
+  const std::uint64_t most = socket_.egress.pacer().rate() != 0 ? 0 : largest_train();
   queue.tile();
   if (!queue.has_sent && !queue.has_asked) unanswered_.push_back(&queue);
   std::size_t bytes = 0;
@@ -297,12 +313,22 @@ bool Connection::may_reply() const {
   return path().queueing() <= kLongQueue && !windows_.is_lossy();
 }
 
+bool Connection::port_admits() {
+  const Time at = port_share_.next_train_at(allowance_.in_flight());
+  if (at > socket_.now) socket_.next_paced_turn = std::min(socket_.next_paced_turn, at);
+  return at <= socket_.now;
+}
+
+std::uint64_t Connection::largest_train() const {
+  return std::min(windows_.largest_train(), port_share_.largest_train());
+}
+
 bool Connection::has_room() const {
   return outbox_.room() > socket_.train_datagrams + socket_.small_pieces.size();
 }
 
 bool Connection::has_credit_for_train(std::uint64_t queued) {
-  const std::uint64_t cost = std::min(queued, kTrainCost * 3 / 4);
+  const std::uint64_t cost = std::min({queued, kTrainCost * 3 / 4, port_share_.largest_train()});
   if (allowance_.is_worth_a_train(cost)) return true;
   ask_for_credit(cost);
   return false;

@@ -8,6 +8,10 @@ void Credit::on_demand(Account& account, std::uint64_t total) {
     ++senders_;
     standing_ += account.standing;
   }
+  if (account.has_all() && total > account.received) {
+    ++active_senders_;
+    account.began = account.received;
+  }
   account.wanted = total;
   queue_if_needy(account);
 }
@@ -19,7 +23,9 @@ void Credit::on_short_demand(Account& account, std::uint32_t total) {
 
 void Credit::on_receive(Account& account, std::uint64_t cost) {
   lent_ -= account.lent();
+  const bool had_all = account.has_all();
   account.received += cost;
+  if (!had_all && account.has_all()) --active_senders_;
   // A header has 32 bits of this, so it must not stand still while standing credit is used.
   account.granted = std::max(account.granted, account.received);
   lent_ += account.lent();

@@ -17,6 +17,7 @@ class Credit {
     std::uint64_t wanted = 0;
     std::uint64_t granted = 0;
     std::uint64_t received = 0;
+    std::uint64_t began = 0;  ///< What `received` was when has_all() last held.
     std::uint64_t replies = 0;
     bool is_sender = false;
     bool is_queued = false;
@@ -41,6 +42,10 @@ class Credit {
   void set_limit(std::uint64_t bytes) { limit_ = bytes; }
   /// All that senders have been allowed, beyond their first standing credit.
   std::uint64_t promised() const { return standing_ + lent_; }
+
+  /// How many peers have ever announced data, and how many have more to come.
+  int senders() const { return static_cast<int>(senders_); }
+  int active_senders() const { return active_senders_; }
 
   /// A train, unless the pool is smaller.
   std::uint64_t least_grant() const { return std::min(pool(), kTrainCost); }
@@ -82,6 +87,7 @@ class Credit {
   bool is_of_rank_;
   std::uint64_t standing_ = 0;  ///< Of all senders.
   std::uint64_t senders_ = 0;
+  int active_senders_ = 0;
   std::uint64_t lent_ = 0;
   std::uint64_t replies_ = 0;  ///< Their part of that.
   Queue<Account*> needy_;

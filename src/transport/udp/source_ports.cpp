@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <net/if.h>
+#include <netinet/ip.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 
@@ -32,8 +33,9 @@ Fd bind_sender(const SocketAddress& address, int card) {
 
 IpOptions IpOptions::of(const IpAddress& address) {
   if (address.is_v6())
-    return {IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_RECVERR, IPV6_UNICAST_IF, IPV6_MTU};
-  return {IPPROTO_IP, IP_MTU_DISCOVER, IP_RECVERR, IP_UNICAST_IF, IP_MTU};
+    return {IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_RECVERR,   IPV6_UNICAST_IF,
+            IPV6_MTU,     IPV6_TCLASS,       IPV6_RECVTCLASS};
+  return {IPPROTO_IP, IP_MTU_DISCOVER, IP_RECVERR, IP_UNICAST_IF, IP_MTU, IP_TOS, IP_RECVTOS};
 }
 
 SourcePorts::SourcePorts(const EngineConfig& config)
@@ -49,7 +51,7 @@ SourcePorts::SourcePorts(RailSockets listening, const EngineConfig& config) : So
   for (int rail = 0; rail < rails(); ++rail) {
     OfRail& own = rails_[rail];
     own.listening = std::move(listening[rail]);
-    checked(prepare(own.listening), "forbid IP fragments and ask for ICMP errors");
+    checked(prepare(own.listening), "set a socket's IP options");
     // Before Linux 5.7 only root may, and the card stays a hint for others.
     if (must_bind_to_card(rail)) own.on_card = open_on_card(rail, own.card);
     if (!all_listening_) continue;
@@ -80,6 +82,7 @@ bool SourcePorts::must_bind_to_card(int rail) const {
 int SourcePorts::prepare(const Fd& socket) const {
   static_assert(IP_PMTUDISC_DO == IPV6_PMTUDISC_DO);
   if (set(socket, ip_.level, ip_.mtu_discover, IP_PMTUDISC_DO) < 0) return -1;
+  if (set(socket, ip_.level, ip_.traffic_class, config_.dscp << 2 | IPTOS_ECN_ECT0) < 0) return -1;
   // Newer kernels record no path MTU under 1,280, so only the ICMP message tells of one. Without
   // this, a send would also hide that the card's own queue has dropped it.
   return set(socket, ip_.level, ip_.receive_errors, 1);

@@ -15,6 +15,8 @@ struct IpOptions {
   int receive_errors;
   int unicast_card;
   int mtu;
+  int traffic_class;
+  int receive_traffic_class;
 };
 
 /// The descriptors of one UdpSocket.

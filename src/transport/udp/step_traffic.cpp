@@ -33,6 +33,7 @@ void StepTraffic::write(Connection& to, const Block& block) {
   Pair& pair = pair_for(to);
   if (!std::exchange(pair.is_written, true)) order_.push_back(&pair);
   socket_.block_backlog += pair.queue.push(block);
+  on_traffic();
   has_news_ = true;
 }
 
@@ -40,6 +41,7 @@ void StepTraffic::close(int target, Closing closing) {
   for (auto& [peer, pair] : pairs_) pair.connection.close(pair.queue, closing);
   pairs_.clear();
   order_.clear();
+  rests_at_ = kNever;
   last_pair_ = nullptr;
   if (target < std::ssize(regions_) && std::exchange(regions_[target], nullptr) != nullptr)
     --open_now_;
@@ -76,6 +78,7 @@ void StepTraffic::receive_block(Connection& from, const Datagram& block) {
 void StepTraffic::trade(Connection& from, std::uint64_t cost) {
   BlockQueue& queue = pair_for(from).queue;
   from.on_traded(queue, cost);
+  on_traffic();
   if (!queue.has_work() || queue.in_rotation) return;
   queue.is_admitted |= queue.owes_reply();
   if (queue.is_admitted) from.serve(queue);
@@ -123,7 +126,33 @@ void StepTraffic::notify(Connection& asker) {
                    .owned = copy_of(is_all_open() ? Bytes() : bytes_of(open_))});
 }
 
+void StepTraffic::on_traffic() {
+  if (is_open() && socket_.vote_ack_delay < socket_.block_ack_delay)
+    rests_at_ = socket_.now + socket_.vote_ack_delay;
+}
+
+/// Among many nodes, a sender waits long before it probes for its last blocks, since it has as many
+/// out to all others. Their receiver can tell which few are wanting.
+void StepTraffic::report_misses() {
+  std::vector<Connection*> announced;
+  std::vector<Connection*> expected;
+  for (auto& [peer, pair] : pairs_) {
+    if (!pair.connection.has_all_announced()) {
+      announced.push_back(&pair.connection);
+    } else if (pair.queue.expects_reply()) {
+      expected.push_back(&pair.connection);
+    }
+  }
+  for (const auto& peers : {announced, expected}) {
+    if (peers.size() <= kMostMissedPeers) std::ranges::for_each(peers, &Connection::report_miss);
+  }
+}
+
 void StepTraffic::advance() {
+  if (rests_at_ <= socket_.now) {
+    rests_at_ = kNever;
+    report_misses();
+  }
   if (notice_due_ <= socket_.now) {
     notice_due_ = kNever;
     for (Connection* asker : askers_) notify(*asker);

@@ -26,8 +26,8 @@ class StepTraffic {
   /// Hands the connections the queues that may send, and sends the notices that are due.
   void advance();
   /// Whether advance() may have something to do.
-  bool needs_attention() const { return has_news_ || is_crowded_ || notice_due_ != kNever; }
-  Time deadline() const { return notice_due_; }
+  bool needs_attention() const { return has_news_ || is_crowded_ || deadline() != kNever; }
+  Time deadline() const { return std::min(notice_due_, rests_at_); }
   bool is_open() const { return open_now_ != 0; }
   bool is_open(std::size_t target) const {
     return target < regions_.size() && regions_[target] != nullptr;
@@ -51,6 +51,8 @@ class StepTraffic {
   void receive_cancel(Connection& from);
   void notify(Connection& asker);
   void admit();
+  void on_traffic();
+  void report_misses();
 
   RegionId id_;
   SocketState& socket_;
@@ -64,6 +66,7 @@ class StepTraffic {
   std::vector<KeptDatagram> early_;
   std::vector<Connection*> askers_;
   Time notice_due_ = kNever;
+  Time rests_at_ = kNever;  ///< Unless more blocks come.
 
   std::map<int, Pair> pairs_;  ///< By peer.
   std::vector<Pair*> order_;   ///< Those with blocks, as they were first written to.

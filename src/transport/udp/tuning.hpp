@@ -30,6 +30,8 @@ inline constexpr int kRoundTripsPerAck = 8;
 inline constexpr Duration kLongestAckDelay = std::chrono::milliseconds(100);
 /// A node votes to few others in any job, so that of a vote waits as in a job of so many nodes.
 inline constexpr int kNodesPerVoteAck = 8;
+/// A step that has come to rest tells the peers whose blocks it may lack, if they are so few.
+inline constexpr std::size_t kMostMissedPeers = 8;
 /// One that is asked for, or reports a gap, waits for this part of a round trip. That halved the
 /// lone acknowledgments between 32 machines.
 inline constexpr int kWaitsPerRoundTrip = 4;
@@ -85,6 +87,8 @@ inline constexpr std::uint64_t kAmpleFlight = 1 << 20;
 inline constexpr std::uint64_t kNodeFlight = 4 << 20;
 /// The link is the limit if most of a round waits this long for it.
 inline constexpr Duration kStandingQueue = std::chrono::milliseconds(1);
+/// Data that waits longer on its way keeps a link busy. Less may be the time that sending takes.
+inline constexpr Duration kBusyLinkQueue = std::chrono::microseconds(100);
 /// A step serves as many peers at once as can each have this much out, and at least so many.
 inline constexpr std::uint64_t kPeerFlight = 512 << 10;
 inline constexpr std::uint64_t kFewestPeersAtOnce = 4;

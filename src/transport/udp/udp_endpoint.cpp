@@ -48,6 +48,7 @@ UdpEndpoint::UdpEndpoint(const Node& node, Counts& counts, const Uplink& uplink,
               .counts = counts,
               .handler = *this,
               .credit = credit_of(node.job, config_.thread),
+              .port_shares = PortShares(node.status.port_room),
               .link = {window_of(kFirstFlight / sockets_of(node.job, config_.thread), node.job,
                                  config_.thread, kLongUplinkQueue)},
               .first_window = window_of(kFirstFlight, node.job, config_.thread, kLongQueue),
@@ -147,6 +148,7 @@ void UdpEndpoint::receive(const Datagram& datagram, Duration waited) {
   has_worked_ |= header.kind < Kind::ack;
   if (header.kind <= Kind::reply) {
     transit_.on_receive(datagram.payload.size());
+    socket_.port_shares.on_data(datagram);
     unreported_bytes_ += sizeof header + datagram.payload.size();
     is_queued_ |= (header.feedback.flags & Feedback::kQueued) != 0;
   }
@@ -253,6 +255,9 @@ bool UdpEndpoint::finish(bool hurry) {
   end_train();
   for (const auto& [peer, report] : speed_meter_.take_reports()) connection(peer).send_ack(report);
   review_inflow();
+  // A fabric does not pass the port's queue as datagrams do.
+  if (has_received_ && !egress_.is_on_fabric())
+    socket_.port_shares.review(socket_.credit, transit_.on_wire());
   grant();
   poll(hurry);
   std::erase_if(attended_, [&](StepTraffic* step) {
@@ -383,6 +388,7 @@ bool UdpEndpoint::take_turns() {
   Queue<Connection*>& rotation = socket_.rotation;
   std::size_t sent = 0;
   socket_.has_losses = false;
+  socket_.next_paced_turn = kNever;
   // An overloaded link drops what follows a large datagram, which must not always be the same
   // peer's.
   if (egress_.pacer().rate() != 0 && !rotation.empty())
@@ -426,7 +432,8 @@ void UdpEndpoint::put_half_resent_first() {
 }
 
 Time UdpEndpoint::deadline() const {
-  Time deadline = std::min({socket_.next_poll, stall_probe_at_, egress_.deadline()});
+  Time deadline =
+      std::min({socket_.next_poll, socket_.next_paced_turn, stall_probe_at_, egress_.deadline()});
   for (const StepTraffic* step : attended_) deadline = std::min(deadline, step->deadline());
   return deadline;
 }

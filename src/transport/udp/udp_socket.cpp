@@ -1,6 +1,7 @@
 #include "transport/udp/udp_socket.hpp"
 
 #include <linux/errqueue.h>
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <poll.h>
 
@@ -28,9 +29,10 @@ constexpr int kSendWaitMs = 5;
 /// What every kernel segments. No header is longer than our shortest datagram.
 constexpr std::size_t kShortTrain = kTrainDatagrams - 1;
 
-/// A queued error comes with its sender's address, and with a timestamp.
+/// A queued error comes with its sender's address, a timestamp and a traffic class.
 constexpr std::size_t kErrorControlBytes =
-    CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6)) + CMSG_SPACE(sizeof(timespec));
+    CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6)) + CMSG_SPACE(sizeof(timespec)) +
+    CMSG_SPACE(sizeof(int));
 
 /// Padding costs the link, and a further train costs the kernel.
 constexpr std::size_t kUsefulPerPadding = 5;
@@ -64,6 +66,13 @@ std::optional<Value> control_value(msghdr& message, int level, int type) {
     if (each->cmsg_level == level && each->cmsg_type == type) return take<Value>(bytes);
   }
   return std::nullopt;
+}
+
+/// Whether a switch on the way has found its queue long.
+bool is_marked(msghdr& message) {
+  const int traffic_class = control_value<std::uint8_t>(message, IPPROTO_IP, IP_TOS).value_or(0) |
+                            control_value<int>(message, IPPROTO_IPV6, IPV6_TCLASS).value_or(0);
+  return IPTOS_ECN(traffic_class) == IPTOS_ECN_CE;
 }
 
 /// Returns the space that it takes.
@@ -126,6 +135,8 @@ UdpSocket::UdpSocket(RailSockets sockets, const EngineConfig& config, int thread
   };
   if (config.offload) turn_on(SOL_UDP, UDP_GRO, "set UDP_GRO, which --offload off does without");
   turn_on(SOL_SOCKET, SO_TIMESTAMPNS, "set SO_TIMESTAMPNS");
+  const IpOptions ip = IpOptions::of(config.ends[config.node][0].ip);
+  if (thread != kControl) turn_on(ip.level, ip.receive_traffic_class, "ask for ECN marks");
 }
 
 void UdpSocket::send(std::span<const Outgoing> datagrams) {
@@ -370,6 +381,7 @@ std::span<const UdpSocket::Received> UdpSocket::receive(Time pass_began) {
     const auto stamp = control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
     const Duration waited =
         stamp ? (is_timed ? pass_began : now) - clock_.date(since_epoch(*stamp)) : Duration{};
+    if (segment > sizeof(Header) && is_marked(message)) status_.port_room.on_marked(train.size());
     do {
       received_.push_back({train.first(std::min(segment, train.size())), waited});
       train = train.subspan(received_.back().bytes.size());

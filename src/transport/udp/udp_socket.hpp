@@ -78,8 +78,8 @@ class UdpSocket {
   };
 
   struct Inlet {
-    alignas(
-        cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
+    alignas(cmsghdr)
+        std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
     iovec part;
   };
 

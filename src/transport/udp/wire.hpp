@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <optional>
 
 #include "base/bytes.hpp"
@@ -92,20 +93,37 @@ struct Route {
 struct Feedback {
   enum Flag : std::uint16_t {
     kHasEcho = 1,
-    kHasGap = 2,  ///< A number above `next` has come. Only an acknowledgment says which.
-    kQueued = 4,  ///< This end's datagrams wait too long on their way.
+    kHasGap = 2,       ///< A number above `next` has come. Only an acknowledgment says which.
+    kQueued = 4,       ///< This end's datagrams wait too long on their way.
+    kFillsLink = 8,    ///< They wait at all, so that more of them would not arrive sooner.
+    kWasDropped = 16,  ///< A resend, whose first copy may have found a queue full.
+    kMisses = 32,      ///< This end's step has all but a few blocks, and some may be from the peer.
   };
 
   std::uint64_t next = 0;  ///< The first missing number.
   // In units of credit. The first two are the low bits of totals.
   std::uint32_t demand = 0;
   std::uint32_t granted = 0;
-  std::uint32_t standing = 0;
+  std::uint32_t limits = 0;   ///< Holds standing() and port_share().
   std::uint32_t echo = 0;     ///< The newest stamp that has come.
   ShortTime waited = {};      ///< How long that lay in the socket,
   ShortTime held = {};        ///< and how long ago it was read.
   ShortTime reordering = {};  ///< The most that a datagram has lately been overtaken by.
   std::uint16_t flags = 0;    ///< The ten highest bits hold the two routes.
+
+  std::uint64_t standing() const { return limits & kMostStandingCredit; }
+  /// What the peer may have out, to within a sixteenth, or 0 if there is no limit. See PortRoom.
+  std::uint64_t port_share() const {
+    const std::uint32_t code = limits >> kShareBit;
+    return code == 0 ? 0 : std::uint64_t{16 + code % 16} << (code / 16 + 3);
+  }
+  void set_limits(std::uint64_t standing, std::uint64_t port_share) {
+    limits = static_cast<std::uint32_t>(std::min(standing, kMostStandingCredit));
+    if (port_share == 0) return;
+    const std::uint64_t eighths = std::clamp<std::uint64_t>(port_share / 8, 17, 31 << 15);
+    const int exponent = static_cast<int>(std::bit_width(eighths)) - 5;
+    limits |= static_cast<std::uint32_t>(16 * exponent + (eighths >> exponent) % 16) << kShareBit;
+  }
 
   /// That this datagram takes.
   Route route() const { return route_at(kRouteBit); }
@@ -117,6 +135,8 @@ struct Feedback {
   bool operator==(const Feedback&) const = default;
 
  private:
+  static constexpr int kShareBit = 24;
+  static constexpr std::uint64_t kMostStandingCredit = (1 << kShareBit) - 1;
   static constexpr int kRouteBit = 6;
   static constexpr int kEchoRouteBit = 11;
   static constexpr int kRouteMask = 31;

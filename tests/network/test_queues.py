@@ -1,0 +1,79 @@
+"""Real jobs that tell switches their class, and that follow the switches' marks."""
+
+import re
+import sys
+
+from harness import wait_for
+from lab import NetworkTest, main
+
+
+class Pair(NetworkTest):
+    FAMILY = "ip"
+    ADDRESSES = ("10.1.0.1/24", "10.1.0.2/24")
+    RENDEZVOUS = "10.1.0.1"
+
+    def setUp(self):
+        super().setUp()
+        self.hosts = [self.host(), self.host()]
+        self.hosts[0].plug("e0", self.hosts[1], "e0", mtu=9000)
+        for host, address in zip(self.hosts, self.ADDRESSES):
+            host.run(f"ip address add {address} dev e0")
+
+    def on_arrival(self, *rules):
+        self.hosts[1].run("nft 'table inet t { chain c { type filter hook prerouting priority 0; "
+                          + "".join(f"meta l4proto udp {rule}; " for rule in rules) + "}; }'")
+
+    def counted(self, unit):
+        rules = self.hosts[1].run("nft list table inet t")
+        return [int(count) for count in re.findall(rf"{unit} (\d+)", rules)]
+
+
+class Ipv6:
+    FAMILY = "ip6"
+    ADDRESSES = ("fd00::1/64 nodad", "fd00::2/64 nodad")
+    RENDEZVOUS = "[fd00::1]"
+
+
+class Dscp(Pair):
+    def test_is_on_all_datagrams(self):
+        self.on_arrival(f"{self.FAMILY} dscp 26 {self.FAMILY} ecn ect0 counter accept", "counter")
+        self.start_job(self.hosts, self.RENDEZVOUS, "--dscp 26", rounds=20)
+        self.finish_job()
+        classed, others = self.counted("packets")
+        self.assertGreater(classed, 20)
+        self.assertEqual(others, 0)
+
+
+class Marks(Pair):
+    def share_of_long_trains(self):
+        """Of the bytes that the next rounds bring. A third of all are replies to gets."""
+        before = self.counted("bytes")
+        self.await_rounds(3)
+        whole, in_long = (now - then for now, then in zip(self.counted("bytes"), before))
+        return in_long / whole
+
+    def test_shorten_the_trains_until_they_end(self):
+        self.hosts[0].run("tc qdisc add dev e0 root tbf rate 1gbit burst 128k limit 16m")
+        self.on_arrival("counter", "meta length gt 40000 counter")
+        self.start_job(self.hosts, self.RENDEZVOUS, "--network none", block=2 << 20)
+        wait_for(lambda: self.share_of_long_trains() > 0.75, "long trains")
+        self.hosts[1].run("nft 'table inet marks { chain c { type filter hook input priority 0;"
+                          f" {self.FAMILY} ecn ect0 {self.FAMILY} ecn set ce; }}; }}'")
+        wait_for(lambda: self.share_of_long_trains() < 0.45, "short trains")
+        self.assertLess(self.share_of_long_trains(), 0.45)
+        self.hosts[1].run("nft delete table inet marks")
+        wait_for(lambda: self.share_of_long_trains() > 0.75, "long trains again")
+        self.stop_job()
+
+
+class DscpOfIpv6(Ipv6, Dscp):
+    pass
+
+
+class MarksOfIpv6(Ipv6, Marks):
+    pass
+
+
+if __name__ == "__main__":
+    # In a user namespace, nftables may not change a packet.
+    main(needs_root=sys.argv[-1].startswith("Marks"))
