@@ -264,7 +264,7 @@ add_known_bug(sparse_queue job_ends 0 10 10 "${ends} (is cut off|has been silent
 add_known_bug(unwatched_respites job_ends 0 300 40 "${ends} has not answered")
 add_known_bug(distant_spent_vote job_ends 0 10 10 "${ends} has not answered")
 add_known_bug(long_lossy_dead_link late_error 0 120 120 "${by} .* took ([6-9]|1[01])[.]")
-add_known_bug(short_queue_resends too_many 0 2 2 "[1-6][0-9]{4} of 1[0-9]{5} datagrams were resent without loss")
+add_known_bug(short_queue_resends too_many 0 2 2 "1?[0-9]{4} of (9|1[0-9])[0-9]{4} datagrams were resent without loss")
 add_known_bugs(pause_hides_queue job_ends 0 600 170 "${ends} has been silent"
                10 "${ends} (is cut off|has gone unheard)")
 add_known_bug(queued_vote_lost_node wrong_node 7800021 1 1 "${wrong} is cut off")
