@@ -31,7 +31,7 @@ if the receiver cannot know of the block: a single train from a peer to which it
 ### Designs, each with its limit set by hand
 
 16×1, 256 KiB, 500 Mbit/s, ranks drive, on four cores, with only the switch's queue short. Single runs of 20 steps: p50, p99, and the share that was resent.
-`patches/pacing-and-small-grants.patch` has the switches. It applies to the commit that kept computing time out of the timers, give or take its context.
+`patches/pacing-and-small-grants.patch` has the switches. It is against an earlier tree, so it is to be read and not applied.
 
 | Design | Even | Skew |
 |---|---|---|
