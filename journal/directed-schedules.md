@@ -232,3 +232,11 @@ A hang also ended a schedule before agreement and areas were judged. They now ar
 |---|---|---|
 | `hidden_queue_pause` 885 | It is taken for a hang. | It ends with `--crawl`, and breaks nothing. 1 of 4,000 fresh seeds does that, before and after. |
 | `long_path_in_time` 5 | Its error is 7.03 s late, and was 5.85. | Of 2,000 seeds, 4 were 6 to 10 s late before, and 5 are now. |
+
+## Two tests that shorter timers shifted
+
+[Those timers](tails.md) came with both replacements, which an independent reviewer (a model) chose or checked.
+
+- `cards_and_faults.link_is_not_needed` held that a call which inherits a spent vote's silence halts within about 2.25 s. The cut of its seed, 57, now falls one datagram later, so nothing is inherited.
+  `step_after_rest` is that schedule, directed. It now has that bound, and the pin is deleted.
+- `planted.resend_after_commit` searched `weather`, which found it in 1 seed of 600, and then in none of 1,000. It now searches `stalled_lanes`, which finds it in 25 of 600.

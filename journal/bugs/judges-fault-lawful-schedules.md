@@ -28,4 +28,4 @@
 No seed of today shows the first case.
 
 **Test.** `sim.deaf_at_leaving.1`. These expect the failures: `sim.memory.queues_still_fill`, `sim.*.link_taken_for_needed` and `sim.*.slow_step_taken_for_hang`.
-Every seed of `crawling_step` shows the last. `slow_step_is_no_hang` and `link_is_not_needed` hold that those schedules break nothing else.
+Every seed of `crawling_step` shows the last. `slow_step_is_no_hang` holds that those schedules break nothing else.

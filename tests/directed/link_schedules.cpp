@@ -37,6 +37,11 @@ void step_after_rest(Play& play) {
   const Event& end = play.later(cut, 6s);
   for (const int node : play.all_nodes()) play.program.await(node, end.number);
   play.program.run(play.program.barrier(pair));
+  // That step inherits a third of the silence limit from the votes.
+  const Event& limit = play.later(end, 2250ms);
+  play.when("one of the pair has halted in time", [&play, &limit] {
+    return !limit.has_happened() && (play.has_halted(0) || play.has_halted(1));
+  });
 }
 
 /// Only a put crosses the dead link. Its source flushes it, while all other nodes compute.

@@ -41,7 +41,7 @@ plant(write_to_another_steps_region CAUGHT_AS "P[125]" SUITES weather EDITS
       collective/rank_mover.cpp "landed_ += bytes.size()" "landed_ += planted::is_stray ? 0 : bytes.size()"
       rma/order_reader.cpp "if (std::exchange(unreported_," "if (!planted::is_stray && std::exchange(unreported_,")
 
-plant(resend_after_commit CAUGHT_AS "P[12]" SUITES weather EDITS
+plant(resend_after_commit CAUGHT_AS "P[12]" SUITES stalled_lanes EDITS
       transport/udp/connection.cpp "if (closing == Closing::commit) return on_delivered(piece), true"
       "if (closing == Closing::commit) return update(queue, [&] { queue.on_acknowledged(cost_of(piece))@SEMICOLON@ }), piece.queue = nullptr, false")
 
