@@ -9,6 +9,7 @@ from lab import NetworkTest, main
 
 class Pair(NetworkTest):
     FAMILY = "ip"
+    MARK = "ip ecn set ce"
     ADDRESSES = ("10.1.0.1/24", "10.1.0.2/24")
     RENDEZVOUS = "10.1.0.1"
 
@@ -30,6 +31,7 @@ class Pair(NetworkTest):
 
 class Ipv6:
     FAMILY = "ip6"
+    MARK = "@nh,0,16 set 0x6030"  # With nftables 1.0.6, "ip6 ecn set ce" has left no mark.
     ADDRESSES = ("fd00::1/64 nodad", "fd00::2/64 nodad")
     RENDEZVOUS = "[fd00::1]"
 
@@ -58,7 +60,7 @@ class Marks(Pair):
         self.start_job(self.hosts, self.RENDEZVOUS, "--network none", block=2 << 20)
         wait_for(lambda: self.share_of_long_trains() > 0.75, "long trains")
         self.hosts[1].run("nft 'table inet marks { chain c { type filter hook input priority 0;"
-                          f" {self.FAMILY} ecn ect0 {self.FAMILY} ecn set ce; }}; }}'")
+                          f" {self.FAMILY} ecn ect0 {self.MARK}; }}; }}'")
         wait_for(lambda: self.share_of_long_trains() < 0.45, "short trains")
         self.assertLess(self.share_of_long_trains(), 0.45)
         self.hosts[1].run("nft delete table inet marks")
