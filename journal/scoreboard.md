@@ -512,3 +512,38 @@ Brinewave at 4×8 made 468 and 457 steps a second, against the release's 646 and
 progress thread, which a released plan wakes during the arithmetic. Leaving it asleep for 5 ms gave 546 and
 477, and leaving it asleep for started plans too 534 and 508. So it is a third of the gap at most, and
 neither change was kept. The rest is not explained.
+
+## `3c17d575` beside `06143585`
+
+A quiet 32-core AMD EPYC virtual machine. The two commits took turns, three runs each, and each cell is the range of those. No block was wrong.
+
+The code's own gain, with both under `jitter`, as p50 in ms:
+
+| Case | `06143585` | `3c17d575` |
+|---|--:|--:|
+| 64×16, 8 KiB, 12 steps | 492–508 | 404–423 |
+| 4×8, 8 KiB, ordinary memory | 0.708–0.721 | 0.652–0.744 |
+| 8×4 in four teams, 8 KiB | 0.535–0.562 | 0.463–0.475 |
+| Brinewave at 4×8, 256 KiB, free links | 68–75 | **75–84** |
+
+Brinewave now calls `ready`, which hides nothing where links are free. Its loss there is not profiled.
+
+MPI's time over ours, with each commit's default profile. So the new column includes [what `light` gains](light-profile.md), which is most of the small pencils' gain.
+
+| Cell | `06143585` | `3c17d575` | Target |
+|---|--:|--:|--:|
+| `core-8k` | 0.76–0.86 | 0.83–0.90 | 1.0 |
+| `core-8k-mtu1500` | 0.85–0.93 | 0.92–1.01 | 1.15 |
+| `core-64k` | 0.81–0.86 | 0.81–0.86 | 1.0 |
+| `core-32x1` | 0.52–0.57 | 0.72–0.78 | 0.95 |
+| `core-one-node` | 0.30–0.33 | 0.71–0.87 | 1.0 |
+| `core-library` | 1.09–1.23 | 1.12–1.29 | 1.25 |
+| `pencil-8k` | 0.29–0.31 | 0.46–0.56 | 0.72 |
+| `pencil-32k` | 0.62–0.65 | 0.74–0.77 | 0.9 |
+| `pencil-128k` | 0.80–0.85 | 0.86–1.15 | 1.05 |
+| `pencil-128k-mtu1500` | 0.68–0.77 | 0.82–0.87 | 1.05 |
+| `pencil-256-8k` | 0.54–0.58 | 0.58–0.64 | 0.75 |
+| `preload-8k` | 0.76–0.82 | 0.78–0.86 | 1.0 |
+| `link-64k` | 1.13–1.14 | 1.13–1.15 | 1.05 |
+
+Only `link-64k` holds. The other cells were not run.
