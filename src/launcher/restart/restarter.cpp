@@ -235,8 +235,10 @@ class Restarter {
       if (each.addresses.empty()) each.addresses = mesh_->ways_to(each.id);
     }
     std::erase_if(targets, [](const ProbeTarget& each) { return each.addresses.empty(); });
-    probe_->advance(targets, phase() == LauncherPhase::idle || phase() == LauncherPhase::ending,
-                    now);
+    // A plan that is accepted may yet be dropped, and the next one needs the same results.
+    const bool is_needed = phase() == LauncherPhase::idle || phase() == LauncherPhase::accepted ||
+                           phase() == LauncherPhase::ending;
+    probe_->advance(targets, is_needed, now);
     agreement_.links().note_data_network(probe_->results());
   }
 
