@@ -34,7 +34,9 @@ std::shared_ptr<Team::State> Team::State::make_named(std::uint64_t name, bool is
 
 Schedule Team::State::schedule(const Exchange& exchange, bool is_plan) const {
   session_->check_not_forked();
-  return {*membership_, exchange, session_->memory(), session_->job().heap_bytes, is_plan};
+  return numbering_errors([&]() -> Schedule {
+    return {*membership_, exchange, session_->memory(), session_->job().heap_bytes, is_plan};
+  });
 }
 
 Request Team::State::start(const Turn&, Session::Call& call, VoteHeader vote,
@@ -68,7 +70,8 @@ void Team::State::vote(const Arguments& arguments, std::span<std::byte> values) 
 void Team::State::exchange(const Exchange& exchange) {
   session_->check_not_forked();
   KeptSchedules& kept = session_->kept_schedules();
-  auto entry = kept.take(membership_, exchange, session_->memory());
+  auto entry =
+      numbering_errors([&] { return kept.take(membership_, exchange, session_->memory()); });
   const Shape& shape = entry->schedule.shape();
   step(Turn(*this), vote_for(shape.arguments, shape.balance), &entry->schedule);
   kept.keep(std::move(entry));

@@ -46,13 +46,25 @@ class Team::State {
   void vote(const Arguments& arguments, std::span<std::byte> values = {});
   void exchange(const Exchange& exchange);
 
+  /// Long work before a step, such as reserving pages, notices the job's end without knowing a
+  /// step.
+  template <class Body>
+  decltype(auto) numbering_errors(Body body) const {
+    try {
+      return body();
+    } catch (const Error& error) {
+      if (!error.ends_job() || error.step() != 0) throw;
+      throw Error(error.code(), error.what(), next_step(), error.rank(), error.node());
+    }
+  }
+
   /// Runs `body`, a call that goes on after one of the team's steps. The other members count on
   /// the rest of it from then on, so a full heap ends the job.
   template <class Body>
   decltype(auto) run_whole(Body body) {
     const std::uint64_t first = next_step();
     try {
-      return body();
+      return numbering_errors(body);
     } catch (const std::bad_alloc&) {
       if (next_step() == first) throw;
       Session::Call(*session_, Session::Call::Finishing{}).abort_without_heap();
