@@ -112,6 +112,9 @@ class Outcome {
   bool is_in_mpi(int rank) const {
     return in_mpi_.contains(rank) && !end_themselves_.contains(rank);
   }
+  bool is_past_mpi(int rank) const {
+    return courses_.at(rank).finalized != 0 && !in_mpi_.contains(rank);
+  }
   /// Whether that is in a later program, or in one that has left the rank out of its Job.
   bool is_in_mpi_beside_jobs(int rank) const;
   /// Whether a rank here has seen its job fail. The others then do at about the same time.

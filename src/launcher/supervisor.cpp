@@ -123,6 +123,7 @@ void Supervisor::put_off_ending(Time now, Duration pause) {
   all_awake_at_ = now + kTimeToWakeAll;
   put_off(end_of_grace_, pause);
   put_off(end_of_mpi_, pause);
+  put_off(end_of_finalized_, pause);
   for (auto& [pid, rank] : running_) {
     if (rank.told_to_end) *rank.told_to_end += pause;
   }
@@ -214,6 +215,7 @@ void Supervisor::fail(const std::string& cause) {
 
 void Supervisor::expect_restart(Time now) {
   next_sweep_ = std::min(next_sweep_, now + kGraceBeforeRestart);
+  end_of_finalized_ = std::min(end_of_finalized_, now + kGraceBeforeRestart);
 }
 
 void Supervisor::kill_ranks(Time now) {
@@ -464,6 +466,7 @@ void Supervisor::look_for_lost_job(Time now) {
 void Supervisor::begin_ending(Time now, Duration allowance) {
   end_of_grace_ = std::min(end_of_grace_, now + allowance);
   next_sweep_ = std::min({next_sweep_, end_of_grace_, now + kShortGrace});
+  end_of_finalized_ = std::min(end_of_finalized_, now + kShortGrace);
 }
 
 /// A rank that waits inside MPI for a lost one never returns, and cannot be told from one that
@@ -503,7 +506,10 @@ void Supervisor::end_stragglers(Time now) {
   std::vector<pid_t> killed;
   for (auto& [pid, rank] : running_) {
     const bool stopped = now >= all_awake_at_ && any_stopped(table.family(pid));
-    const bool unaware = interrupted_at_ == kNever && gather_.joined_process(rank.number) == 0;
+    // This sweep may be early, for a rank that was within MPI at the failure.
+    const bool may_write_results = outcome_.is_past_mpi(rank.number) && now < end_of_finalized_;
+    const bool unaware =
+        interrupted_at_ == kNever && gather_.joined_process(rank.number) == 0 && !may_write_results;
     const Time end =
         std::min(end_of_grace_, outcome_.is_in_mpi(rank.number) ? end_of_mpi_ : kNever);
     const bool may_be_suspended = interrupted_at_ != kNever && !outcome_.failed();

@@ -137,6 +137,7 @@ class Supervisor {
   Time end_of_grace_ = kNever;  ///< For all ranks.
   Time all_awake_at_;           ///< After a suspension, which ends for one process after another.
   Time end_of_mpi_ = kNever;    ///< For ranks between MPI_Init and MPI_Finalize.
+  Time end_of_finalized_ = kNever;  ///< For those past it that have joined no job.
 };
 
 }  // namespace landfall
