@@ -56,8 +56,11 @@ int main(int argc, char** argv) {
   if (rank == 0 && strcmp(argv[1], "exec") == 0) execlp("echo", "echo", "result", NULL);
   if (strcmp(argv[1], "die") == 0) {
     if (rank == 0) fclose(fopen("finalized", "w"));
-    while (access("finalized", F_OK) != 0) usleep(10000);
-    if (rank == 1) raise(SIGKILL);
+    while (rank == 1 && access("finalized", F_OK) != 0) usleep(10000);
+    if (rank == 1) {
+      unlink("finalized"); /* Or in the next attempt this rank would not wait. */
+      raise(SIGKILL);
+    }
     sleep(2); /* Far longer than the grace of a rank within MPI. */
   }
   if (rank == 0) puts("result");
