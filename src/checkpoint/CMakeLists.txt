@@ -8,7 +8,7 @@ target_link_libraries(landfall-writer PRIVATE landfall_disk landfall_bootstrap l
 set_target_properties(landfall-writer PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/landfall)
 
-add_library(landfall_checkpoint OBJECT array_forms.cpp checkpoints.cpp disk_copies.cpp exit_status.cpp
+add_library(landfall_checkpoint OBJECT array_forms.cpp checkpoints.cpp checkpoints_agreement.cpp checkpoints_restore.cpp disk_copies.cpp exit_status.cpp
                                        flush_fortran.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
                                        last_flush.cpp parts.cpp registration.cpp reshaping.cpp
                                        stop_requests.cpp writer_line.cpp)
