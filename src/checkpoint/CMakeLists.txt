@@ -15,4 +15,4 @@ add_library(landfall_checkpoint OBJECT array_forms.cpp checkpoints.cpp checkpoin
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
                                                  landfall_grid
                                           PRIVATE PkgConfig::SODIUM)
-target_sources(landfall_checkpoint PRIVATE open_files.cpp output_cut.cpp output_moves.cpp output_note.cpp output_writer.cpp outputs.cpp)
+target_sources(landfall_checkpoint PRIVATE open_files.cpp output_cut.cpp output_folder.cpp output_moves.cpp output_note.cpp output_writer.cpp outputs.cpp)

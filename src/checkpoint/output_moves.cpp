@@ -1,9 +1,9 @@
 #include "checkpoint/output_moves.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "base/log.hpp"
 #include "bootstrap/fields.hpp"
@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_in_notes(const fs::path& path) { return path.parent_path().filename() == ".landfall"; }
+bool is_in_notes(const fs::path& path) { return is_notes_name(path.parent_path().filename()); }
 
 /// Clears a name that was free at the checkpoint. Only what `owner` will write again is deleted.
 void vacate(const fs::path& path, const OutputOwner& owner) {
@@ -40,8 +40,8 @@ bool OutputMoves::is_on_disk() const {
 
 void OutputMoves::take_over(const Takeover& takeover) {
   if (owner_) return require_owner(list(), *owner_);
-  fs::create_directory(make_notes(folder_ / name_) / ".moves");
-  sync_path(folder_ / ".landfall");
+  make_own_folder(make_notes(folder_ / name_) / ".moves");
+  sync_path(notes_beside(folder_ / name_));
   sync_path(folder_);
   take_over_output(list(), takeover);
   owner_ = takeover.owner;
@@ -54,11 +54,10 @@ void OutputMoves::undo(const Takeover& takeover, std::optional<std::uint64_t> sa
     throw Error(Code::mismatch, "cannot undo the renames since its checkpoint: " + why);
   };
   if (!is_on_disk()) refuse(list().native() + " is missing. Put it back");
+  if (!read_record(list()))
+    refuse("another user may have written " + list().native() + ". If not, run `chmod go-w` on it");
   take_over(takeover);
-  std::string bytes(length_of(list()), '\0');
-  if (!std::ifstream(list()).read(bytes.data(), std::ssize(bytes)))
-    checked(-1, "read " + list().native());
-  const Fields fields = unpack(bytes);
+  const Fields fields = unpack(read_record(list()).value_or(""));
   const bool is_kin = number_at(fields, 0) == owner.lineage;
   first_ = number_at(fields, 3);
   for (std::size_t at = 4; at + 1 < fields.size(); at += 2)
@@ -129,7 +128,7 @@ void OutputMoves::write() const {
   Fields fields = fields_of(owner.lineage, owner.home, folder_.native(), first_);
   for (const auto& [from, to] : moves_) fields.insert(fields.end(), {from, to});
   const Path draft = list().native() + ".new";
-  write_synced(draft, pack(fields));
+  write_synced(open_record(draft, O_WRONLY | O_CREAT), pack(fields), draft);
   move_file(draft, list());
 }
 
@@ -141,7 +140,7 @@ std::vector<fs::path> files_at(const fs::path& path) {
   if (!fs::is_directory(path)) return {path};
   std::vector<fs::path> files;
   for (fs::recursive_directory_iterator each(path), end; each != end; ++each) {
-    if (each->path().filename() == ".landfall") each.disable_recursion_pending();
+    if (is_notes_name(each->path().filename())) each.disable_recursion_pending();
     if (!each->is_directory()) files.push_back(*each);
   }
   return files;

@@ -40,7 +40,7 @@ class OutputMoves {
     Path to;  ///< Empty if nothing stood at `from`.
   };
 
-  Path list() const { return folder_ / ".landfall" / ".moves" / name_; }
+  Path list() const { return notes_beside(folder_ / name_) / ".moves" / name_; }
   void write() const;
 
   Path folder_;

@@ -5,13 +5,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace landfall {
 namespace {
 
 namespace fs = std::filesystem;
-
-fs::path notes_beside(const fs::path& path) { return path.parent_path() / ".landfall"; }
 
 /// Each job has a byte of it. A file system without locks shows no job.
 flock lock_presence(const Fd& file, int command, short type, std::uint64_t job) {
@@ -22,7 +21,7 @@ flock lock_presence(const Fd& file, int command, short type, std::uint64_t job) 
 }
 
 Fd open_presence(const fs::path& path) {
-  return open_as(notes_beside(path) / ".landfall", O_RDONLY | O_CREAT);
+  return open_record(make_notes(path) / ".landfall", O_RDONLY | O_CREAT);
 }
 
 [[noreturn]] void refuse_sharing(const fs::path& path, const std::string& other) {
@@ -46,19 +45,12 @@ void require_current(const fs::path& path, const OutputNote::Writer& last, const
 fs::path note_of(const fs::path& path) { return notes_beside(path) / path.filename(); }
 
 OutputNote read_note(const fs::path& path) {
-  const fs::path name = note_of(path);
-  const Fd file(::open(name.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file && (errno == ENOENT || errno == ENOTDIR)) return {};
-  const std::string action = "read " + name.native();
-  struct stat found {};
-  checked(::fstat(checked(file.get(), action), &found), action);
+  const std::string bytes = read_record(note_of(path)).value_or("");
   OutputNote note;
-  if (checked(::read(file.get(), &note.last, sizeof note.last), action) != sizeof note.last)
-    return {};
-  note.stays.resize(found.st_size / sizeof(Stay));
-  note.stays.resize(
-      checked(::read(file.get(), note.stays.data(), note.stays.size() * sizeof(Stay)), action) /
-      sizeof(Stay));
+  if (bytes.size() < sizeof note.last + sizeof(Stay)) return {};
+  std::memcpy(&note.last, bytes.data(), sizeof note.last);
+  note.stays.resize((bytes.size() - sizeof note.last) / sizeof(Stay));
+  std::memcpy(note.stays.data(), &bytes[sizeof note.last], note.stays.size() * sizeof(Stay));
   return note;
 }
 
@@ -66,7 +58,7 @@ void write_note(const fs::path& path, const OutputNote& note) {
   const fs::path name = make_notes(path) / path.filename();
   std::string bytes(reinterpret_cast<const char*>(&note.last), sizeof note.last);
   bytes.append(reinterpret_cast<const char*>(note.stays.data()), note.stays.size() * sizeof(Stay));
-  write_synced(name, bytes);
+  write_synced(open_record(name, O_WRONLY | O_CREAT), bytes, name);
   sync_path(name.parent_path());
   sync_path(path.parent_path());
 }
@@ -92,42 +84,10 @@ void require_heir(const fs::path& path, const OutputNote::Writer& last, const Ou
     refuse_sharing(path, "another job, which is still running");
 }
 
-fs::path make_notes(const fs::path& path) {
-  fs::path notes = notes_beside(path);
-  if (::mkdir(notes.c_str(), 0777) != 0 && errno != EEXIST) checked(-1, "make " + notes.native());
-  return notes;
-}
-
 Fd show_presence(const fs::path& path, const OutputOwner& owner) {
   Fd file = open_presence(path);
   lock_presence(file, F_OFD_SETLK, F_RDLCK, owner.job);
   return file;
-}
-
-void sync_path(const fs::path& path) {
-  const Fd file = open_as(path, O_RDONLY);
-  // Some file systems cannot sync a folder.
-  if (::fsync(file.get()) != 0 && errno != EINVAL) checked(-1, "sync " + path.native());
-}
-
-void write_synced(const fs::path& path, std::string_view bytes) {
-  const Fd file = open_as(path, O_WRONLY | O_CREAT);
-  const std::string action = "write " + path.native();
-  for (std::size_t done = 0; done < bytes.size();)
-    done += checked(::write(file.get(), bytes.data() + done, bytes.size() - done), action);
-  checked(::ftruncate(file.get(), off_t(bytes.size())), action);
-  checked(::fsync(file.get()), action);
-}
-
-void move_file(const fs::path& from, const fs::path& to) {
-  checked(::rename(from.c_str(), to.c_str()),
-          fmt::format("move {} to {}", from.native(), to.native()));
-  sync_path(to.parent_path());
-  if (from.parent_path() != to.parent_path()) sync_path(from.parent_path());
-}
-
-Fd open_as(const fs::path& path, int flags) {
-  return Fd(checked(::open(path.c_str(), flags | O_CLOEXEC, 0666), "open " + path.native()));
 }
 
 }  // namespace landfall

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "base/fd.hpp"
+#include "checkpoint/output_folder.hpp"
 
 // A checkpoint cannot know what happens to a registered path after it, so each has a note in
 // `.landfall` beside it. All calls throw Error. journal/output-at-checkpoints.md has the reasons.
@@ -64,15 +64,7 @@ void require_owner(const std::filesystem::path& path, const OutputOwner& owner);
 void require_heir(const std::filesystem::path& path, const OutputNote::Writer& last,
                   const OutputOwner& owner, std::int64_t joined, std::int64_t now);
 
-/// Makes the folder of notes beside `path`, and gives it.
-std::filesystem::path make_notes(const std::filesystem::path& path);
 /// While this is open, other jobs see that `owner`'s still writes beside `path`.
 Fd show_presence(const std::filesystem::path& path, const OutputOwner& owner);
-/// A file or a folder.
-void sync_path(const std::filesystem::path& path);
-void write_synced(const std::filesystem::path& path, std::string_view bytes);
-/// Syncs the folders of both.
-void move_file(const std::filesystem::path& from, const std::filesystem::path& to);
-Fd open_as(const std::filesystem::path& path, int flags);
 
 }  // namespace landfall

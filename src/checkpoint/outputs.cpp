@@ -21,7 +21,7 @@ using Path = Outputs::Path;
 /// What measure() gives for the run, and for each file.
 constexpr std::size_t kRunFields = 6, kFileFields = 6;
 /// In the working folder. It has an empty file for each size that a run is tied to.
-constexpr const char* kTiesFolder = ".landfall/.sizes";
+constexpr const char* kTiesFolder = ".sizes";
 
 /// Zeroes if it is missing.
 struct stat look_at(const Path& path) {
@@ -157,9 +157,9 @@ void Outputs::allow_other_sizes(int ranks) {
 
 void Outputs::tie_run_to_size() try {
   if (!can_return_ || ranks_ == 0 || owner_.rank == 0 || std::exchange(is_tied_, true)) return;
-  const Path ties = folder_ / kTiesFolder;
-  fs::create_directories(ties);
-  open_as(ties / fmt::format("{:016x}-{}", owner_.lineage, ranks_), O_WRONLY | O_CREAT);
+  const Path ties = make_notes(folder_ / "") / kTiesFolder;
+  make_own_folder(ties);
+  open_record(ties / fmt::format("{:016x}-{}", owner_.lineage, ranks_), O_WRONLY | O_CREAT);
   for (const Path& each : {ties, ties.parent_path(), folder_}) sync_path(each);
 } catch (const std::runtime_error&) {
   // A job that never changes its size needs no working folder that it may write to.
@@ -169,7 +169,8 @@ void Outputs::require_all_writers() const {
   if (ranks_ == 0 || owner_.rank != 0) return;
   const std::string own = fmt::format("{:016x}-", owner_.lineage);
   std::error_code missing;
-  for (const Path& tie : fs::directory_iterator(folder_ / kTiesFolder, missing)) {
+  for (const Path& tie :
+       fs::directory_iterator(notes_beside(folder_ / "") / kTiesFolder, missing)) {
     const std::string name = tie.filename();
     if (!name.starts_with(own) || std::stoi(name.substr(own.size())) <= ranks_) continue;
     throw Error(Code::mismatch,
@@ -257,7 +258,7 @@ std::string Outputs::find_obstacle(const Path& from, const Path& to) {
       return to.native() + " is on another file system. Copy it, and call remove_output";
   }
   for (const Path& top : {from, to}) {
-    if (std::ranges::count(top, ".landfall") > 0) return top.native() + " is Landfall's own";
+    if (std::ranges::any_of(top, is_notes_name)) return top.native() + " is Landfall's own";
     if (!fs::exists(top)) continue;
     if (!fs::is_directory(top) && !fs::is_regular_file(top))
       return top.native() + " is neither a file nor a folder";

@@ -616,6 +616,42 @@ class Folders(OutputTest):
         self.assertEqual(self.read("out.cut-1"), "other\n")
 
 
+class OtherUsers(OutputTest):
+    STEPS = "restore open=a:out register run_to=150 flush kill#0"
+
+    def test_no_link_among_the_notes_is_followed(self):
+        private = self.folder / "home" / "out"
+        private.parent.mkdir()
+        for name, plant in (("file", lambda notes: (notes / "out").symlink_to(private)),
+                            ("hard", lambda notes: os.link(private, notes / "out")),
+                            ("folder", lambda notes: (notes.rmdir(), notes.symlink_to("../home")))):
+            with self.subTest(name):
+                private.write_text("thesis\n")
+                (self.folder / name / ".landfall").mkdir(parents=True)
+                plant(self.folder / name / ".landfall")
+                self.gives(self.STEPS.replace(":out", f":{name}/out"), series(150), f"{name}/out")
+                self.assertEqual(private.read_bytes(), b"thesis\n")
+
+    def test_their_folder_is_left_alone(self):
+        (self.folder / ".landfall").mkdir()
+        try:
+            os.chown(self.folder / ".landfall", os.geteuid() + 1, -1)
+        except OSError:
+            self.cannot_run("only root can give a folder away")
+        self.gives(self.STEPS + " close rename_output=out:old kill#1", series(150), "old", 2)
+        self.assertEqual(list((self.folder / ".landfall").iterdir()), [])
+
+    def test_a_list_of_renames_that_they_may_write_to_is_not_obeyed(self):
+        steps = "restore open=a:out register run_to=150 wait_for_disk close rename_output=out:old"
+        self.fails(self.model(steps + " kill", WITH_FOLDER))
+        journal, = self.folder.glob(".landfall/.moves/*-0")
+        journal.chmod(0o666)
+        self.fails(self.model("restore", WITH_FOLDER), "another user may have written")
+        self.assertEqual(self.read("old"), series(150))
+        journal.chmod(0o644)
+        self.succeeds(self.model(steps, WITH_FOLDER))
+
+
 class PowerCuts(OutputTest):
     """The power cut is a copy of a mounted image."""
 
