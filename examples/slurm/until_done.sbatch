@@ -22,7 +22,12 @@
 export LANDFALL_CHECKPOINT_DIR=${LANDFALL_CHECKPOINT_DIR:-$PWD/checkpoints-$SLURM_JOB_ID}
 export LANDFALL_JOB=${LANDFALL_JOB:-model}
 run=$LANDFALL_CHECKPOINT_DIR/$LANDFALL_JOB
-landfall finished "$run" 2> /dev/null && echo "$run has finished before" >&2 && exit
+if landfall finished "$run" 2> /dev/null; then
+  # Slurm may queue a job again just as it ends. A new one may have new input, and is no success.
+  ((${SLURM_RESTART_COUNT:-0} > 0)) && exit
+  echo "$run has finished before. For a new run, choose another name or folder" >&2
+  exit 73
+fi
 
 # The number of an array's last member names the whole array.
 job=$SLURM_JOB_ID

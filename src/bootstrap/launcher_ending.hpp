@@ -16,8 +16,6 @@ inline constexpr const char* kLineVariable = "LANDFALL_LINE";
 /// Fields: kind, rank, a RunEnd. All ranks of a Job have called leave, and agree on that end. If it
 /// has checkpoints or has stopped, its folder, name and id follow.
 inline constexpr const char* kJobEndsRequest = "job ends";
-/// Fields: kind, rank. This line has finished the rank's job before. The rank waits to be killed.
-inline constexpr const char* kRepeatRequest = "repeat";
 /// Fields: kind, rank. It casts its last vote, after which the others may leave without it.
 inline constexpr const char* kLastVoteRequest = "last vote";
 /// Fields: kind, rank. A socket is attached, for a packet if the run has a restart left.

@@ -2,11 +2,9 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
-#include <unistd.h>
 
 #include "base/format.hpp"
 #include "base/log.hpp"
-#include "bootstrap/launcher_ending.hpp"
 
 namespace landfall {
 namespace {
@@ -23,12 +21,6 @@ std::array<std::uint64_t, 2> draw_addresses(const Job& job) {
                        reinterpret_cast<const unsigned char*>(&node), sizeof node,
                        reinterpret_cast<const unsigned char*>(secret.data()), sizeof secret);
   return addresses;
-}
-
-/// Nothing of a finished run may be done twice, not even what the program does about an error.
-[[noreturn]] void await_kill() {
-  tell_launcher(kRepeatRequest);
-  for (;;) ::pause();
 }
 
 bool may_pass(const WriterLine::Answer& answer) {
@@ -108,7 +100,6 @@ void DiskCopies::open(Purpose purpose) {
   if (purpose == Purpose::save) view_ = disk::kNoViewYet;
   bool is_claimed = false;
   together_([&] { is_claimed = job_.rank() == 0 && claim(purpose); });
-  if (on_any_rank(is_repeat_)) await_kill();
   awaits_claim_ = on_any_rank(job_.rank() == 0 && line_->owes_answer());
   share_view();
   if (on_any_rank(is_claimed)) check_nodes(purpose != Purpose::resume_from_memory);
@@ -156,11 +147,6 @@ bool DiskCopies::claim(Purpose purpose) {
       fields_of(purpose == Purpose::resume_from_memory, job_.size(), self.program, self.commands,
                 self.command, numbers.run, numbers.attempt, view_, takes_any_ranks_),
       patience);
-  is_repeat_ = answer.kind == disk::kRepeated;
-  if (is_repeat_) {
-    log_line("{}", answer.values.at(0));
-    return false;
-  }
   if (answer.kind.empty() && purpose == Purpose::load)
     give_up(describe_stall(patience) + " (--startup-timeout)");
   if (answer.kind.empty() || answer.kind == disk::kAnswer) return answer.is_yes();

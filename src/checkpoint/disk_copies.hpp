@@ -71,7 +71,6 @@ class DiskCopies {
   bool is_open_ = false;
   bool has_ended_ = false;
   bool has_found_nothing_ = false;
-  bool is_repeat_ = false;
   bool takes_any_ranks_ = false;
   bool is_checked_ = false;    ///< Whether check_nodes() has had its answer.
   bool awaits_claim_ = false;  ///< Node 0's writer has not answered kOpen.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string>
-
 // The one rule for how a run has ended. The ranks ask it as they leave, for their folder. Each
 // launcher asks it once its ranks are gone, for a restart and for its exit status.
 
@@ -9,11 +7,8 @@ namespace landfall {
 
 /// EX_TEMPFAIL, which invites the caller to try again.
 inline constexpr int kStoppedStatus = 75;
-
-inline std::string describe_repeat(const std::string& root, const std::string& job) {
-  return "this line has finished job '" + job + "' in " + root +
-         " before, and is not run again. For a new run, choose another name or folder";
-}
+/// EX_CANTCREAT. The line has finished before, and nothing was started.
+inline constexpr int kFinishedBeforeStatus = 73;
 
 /// From the best to the worst.
 enum class RunEnd {

@@ -169,6 +169,9 @@ int resume_as(const std::string& dir, const std::string& name) {
   std::erase_if(jobs, [](const Folder& each) { return !each.has_sealed(); });
   auto source = std::ranges::find(jobs, parse_job_name(name), &Folder::job_name);
   if (source == jobs.end()) source = std::ranges::find(jobs, "", &Folder::job_name);
+  // `dir` picks a job if it is that job's own folder.
+  if (source == jobs.end() && !jobs.empty() && std::filesystem::equivalent(jobs.back().path(), dir))
+    source = jobs.end() - 1;
   // A finished run may be an earlier member of an ensemble.
   const auto is_unfinished = [](const Folder& each) { return !each.is_finished(); };
   if (source == jobs.end() && std::ranges::count_if(jobs, is_unfinished) == 1)
@@ -176,7 +179,8 @@ int resume_as(const std::string& dir, const std::string& name) {
   const auto owner = source == jobs.end() ? std::nullopt : find_owner(*source, true);
   if (!owner) {
     throw Error(Code::invalid_argument, fmt::format("{} holds no checkpoint of job '{}', of a job "
-                                                    "with no name, or of just one unfinished job",
+                                                    "with no name, or of just one unfinished job. "
+                                                    "To pick one, give its own folder, DIR/NAME",
                                                     dir, name));
   }
   if (!source->newest()) {

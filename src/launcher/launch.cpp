@@ -14,6 +14,7 @@
 #include "base/mapping.hpp"
 #include "base/shell.hpp"
 #include "bootstrap/launcher_ending.hpp"
+#include "checkpoint/run_end.hpp"
 #include "launcher/keeper.hpp"
 #include "launcher/reject.hpp"
 #include "launcher/rendezvous/guest.hpp"
@@ -134,8 +135,8 @@ int run_job(const Launch& launch) {
   const Settings settings = settings_from_environment();
   if (!settings.interface.empty()) offer_interfaces(settings.interface, false);
   const std::optional<Meeting> meeting = take_meeting(launch, settings);
-  if (has_line_finished(launch, settings)) return 0;
-  ::setenv(kLineVariable, std::to_string(hash_line(launch)).c_str(), 1);
+  if (has_line_finished(launch, settings)) return kFinishedBeforeStatus;
+  ::setenv(kLineVariable, std::to_string(hash_line(launch, settings.job)).c_str(), 1);
   Spawner spawner(launch, settings);
   return run_in_keeper([&](KeeperSignals& signals) {
     // Node 0 holds a connection to each other node. Ranks keep the limit of the user.

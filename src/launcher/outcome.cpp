@@ -61,10 +61,6 @@ void Outcome::note_job_end(int rank, RunEnd end) {
   was_a_job_cut_short_ |= end == RunEnd::cut_short;
 }
 
-void Outcome::note_repeat() {
-  if (!failed() && !std::exchange(is_repeat_, true)) news_.push_back({message::kRepeat});
-}
-
 void Outcome::note_last_vote(int rank) {
   if (count_jobs(rank) == 1) voting_.insert(rank);
 }
@@ -113,7 +109,6 @@ bool Outcome::is_in_mpi_beside_jobs(int rank) const {
 }
 
 void Outcome::note_exit(int rank, int status) {
-  if (is_repeat_) return;
   const auto [joins, leaves] = tally(rank, Witness::bootstrap);
   // A shell reports a signal as an exit status.
   const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
@@ -182,7 +177,7 @@ int Outcome::short_node() const {
 }
 
 void Outcome::note_error(const std::string& message) {
-  if (failed() || is_repeat_) return;
+  if (failed()) return;
   cause_ = message.empty() ? "an error without a message" : message;
   if (interrupt_ == 0) return;
   // Another launcher's cause may say so already.
@@ -212,7 +207,6 @@ void Outcome::note_end_of_ranks() {
 }
 
 RunEnd Outcome::end(bool is_on_trial) const {
-  if (is_repeat_) return RunEnd::finished;
   const bool is_marked = programs_.has_a_job_stopped();
   // One that has died after its last vote counts as having left. If that vote has failed, the
   // other ranks say so, here or to their own launchers.

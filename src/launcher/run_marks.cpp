@@ -1,12 +1,15 @@
 #include "launcher/run_marks.hpp"
 
+#include <algorithm>
 #include <future>
 #include <set>
 #include <thread>
 
 #include "base/hash.hpp"
 #include "base/log.hpp"
+#include "base/shell.hpp"
 #include "checkpoint/disk/finished_mark.hpp"
+#include "checkpoint/disk/owners.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "checkpoint/run_end.hpp"
@@ -30,42 +33,70 @@ auto ask_disk(Duration patience, Work work) {
   return done.get();
 }
 
+/// The jobs that the line's script has skipped count too, if `landfall finished` said yes for them.
+void mark_line(const std::vector<disk::Folder>& folders, std::uint64_t line) {
+  for (const disk::Folder& folder : folders) {
+    if (has_line(folder, line)) mark_finished(folder);
+  }
+}
+
 void mark_all(const EndedJobs& ended, std::set<std::string> roots, std::uint64_t line) {
   disk::PosixStorage storage;
+  std::vector<disk::Folder> own;
   for (const auto& [job, id] : ended) {
     roots.insert(job.first);
     const disk::Folder folder(storage, job.first, job.second);
-    if (!has_ended_as(folder, id)) continue;
-    note_line(folder, line);
-    mark_finished(folder);
+    if (has_ended_as(folder, id)) note_line(own.emplace_back(folder), line);
   }
-  // The script has skipped the members for which `landfall finished` said yes in an earlier shift.
-  for (const std::string& root : roots) {
-    for (const disk::Folder& folder : disk::Folder::all_in(storage, root)) {
-      if (has_line(folder, line)) mark_finished(folder);
-    }
+  // Only now, so that one mark proves that all of the line's jobs are noted.
+  std::ranges::for_each(own, disk::mark_finished);
+  for (const std::string& root : roots) mark_line(disk::Folder::all_in(storage, root), line);
+}
+
+/// Empty unless the line has finished a job in the launcher's folder.
+std::string describe_repeat(const Launch& launch, const Settings& settings) {
+  disk::PosixStorage storage;
+  const std::uint64_t line = hash_line(launch, settings.job);
+  const auto folders = disk::Folder::all_in(storage, settings.checkpoint_dir);
+  const auto found = std::ranges::find_if(folders, [&](const disk::Folder& each) {
+    // The job may have had its name from its script.
+    return (has_line(each, line) ||
+            (each.job_name() == settings.job && has_line(each, hash_line(launch, "")))) &&
+           each.is_finished();
+  });
+  if (found == folders.end()) return "";
+  try {
+    mark_line(folders, line);  // Its launcher may have been killed between two marks.
+  } catch (const disk::DiskError&) {
+    // The refusal holds all the same.
   }
+  return fmt::format(
+      "this line has finished {} in {} before, so nothing is started. {}. A loop can skip it with "
+      "`landfall finished {}`",
+      disk::name_job(found->job_name()), settings.checkpoint_dir, advise_after_end(*found),
+      quote_for_shell(found->path()));
 }
 
 }  // namespace
 
-std::uint64_t hash_line(const Launch& launch) {
+std::uint64_t hash_line(const Launch& launch, const std::string& job) {
+  const std::uint64_t command = hash_text(pack(launch.command));
+  if (!job.empty()) return hash_text(job, command);
   std::error_code ignored;
-  return hash_of(hash_text(pack(launch.command)), launch.layout.ranks(),
+  return hash_of(command, launch.layout.ranks(),
                  hash_text(std::filesystem::current_path(ignored).native()));
 }
 
 bool has_line_finished(const Launch& launch, const Settings& settings) try {
-  if (settings.checkpoint_dir.empty() || settings.job.empty()) return false;
-  const bool has = ask_disk(settings.silence, [settings, line = hash_line(launch)] {
-    disk::PosixStorage storage;
-    const disk::Folder folder(storage, settings.checkpoint_dir, settings.job);
-    return folder.is_finished() && has_line(folder, line);
-  });
-  if (has) log_line("{}", describe_repeat(settings.checkpoint_dir, settings.job));
-  return has;
+  if (settings.checkpoint_dir.empty()) return false;
+  const std::string repeat =
+      ask_disk(settings.silence, [=] { return describe_repeat(launch, settings); });
+  if (!repeat.empty()) log_line("{}", repeat);
+  return !repeat.empty();
 } catch (const disk::DiskError&) {
   return false;  // The ranks meet the same, and report it.
+} catch (const disk::Refusal&) {
+  return false;  // A later release's folder lies there, which its own job refuses.
 }
 
 int conclude_run(const Launch& launch, const Settings& settings, const EndedJobs& ended,
@@ -78,7 +109,7 @@ int conclude_run(const Launch& launch, const Settings& settings, const EndedJobs
   if (!settings.checkpoint_dir.empty()) roots.insert(settings.checkpoint_dir);
   if (ended.empty() && roots.empty()) return 0;
   ask_disk(disk::patience_of(settings),
-           [=, line = hash_line(launch)] { mark_all(ended, roots, line); });
+           [=, line = hash_line(launch, settings.job)] { mark_all(ended, roots, line); });
   return 0;
 } catch (const disk::DiskError& error) {
   log_line("the run has finished, but its folder may not say so, and would be resumed: {}",

@@ -17,10 +17,11 @@ using JobFolder = std::pair<std::string, std::string>;
 /// With the id of the last Job that has ended there.
 using EndedJobs = std::map<JobFolder, std::uint64_t>;
 
-/// A hash of the command, the number of ranks and the working folder.
-std::uint64_t hash_line(const Launch& launch);
+/// A hash of the command and of the launcher's name for the job. Without one, the number of ranks
+/// and the working folder stand in for it.
+std::uint64_t hash_line(const Launch& launch, const std::string& job);
 
-/// Whether this line has finished the job that the launcher's own settings name. Says so if it has.
+/// Whether this line has finished a job in the launcher's folder. Says so if it has.
 bool has_line_finished(const Launch& launch, const Settings& settings);
 
 /// Once all ranks of the run have succeeded, and their results are synced. Marks the jobs that have

@@ -27,8 +27,6 @@ constexpr Duration kGraceBeforeRestart = 100ms;
 /// A gap between two advances of more than two of these is this launcher's own pause.
 constexpr Duration kTick = 250ms;
 constexpr Duration kTimeToWakeAll = 2s;
-/// Until all launchers know that the line is a repeat, and take no death for a failure.
-constexpr Duration kTimeToHearOfRepeat = 500ms;
 constexpr Duration kSyncPoll = 5ms;
 constexpr Duration kLookInterval = 1s;
 constexpr Duration kMachineLookInterval = 100ms;
@@ -172,7 +170,7 @@ void Supervisor::talk(Time now) {
   }
   if (outcome_.failed() && interrupted_at_ == kNever) begin_ending_mpi(now);
   if (!ranks_are_gone() || awaits_output || is_unsynced) return;
-  if (!outcome_.failed() && !outcome_.is_repeat()) {
+  if (!outcome_.failed()) {
     if (outcome_.programs().has_a_job_stopped() && !std::exchange(has_stopped_, true))
       rendezvous_.send({message::kStopped});
     if (!rendezvous_.agree_on_success(now)) return;
@@ -252,8 +250,6 @@ void Supervisor::handle(const Fields& message) {
     outcome_.note_error(message[1]);
   } else if (is_message(message, message::kPartialJob, 3)) {
     outcome_.note_partial_job(PartialJob::from(message));
-  } else if (is_message(message, message::kRepeat, 0)) {
-    outcome_.note_repeat();
   } else if (is_message(message, message::kSucceeded, 1)) {
     has_stopped_ |= message[1] == message::kStopped;
   }
@@ -300,12 +296,10 @@ void Supervisor::watch_mpi_programs() {
                                           find_mpi_program(table.family(pid), callers));
 }
 
-/// MPI_Abort leaves that to the launcher, and so does a job that has finished before.
+/// MPI_Abort leaves that to the launcher.
 void Supervisor::kill_needless_ranks(Time now) {
-  if (outcome_.is_repeat())
-    drops_repeat_at_ = std::min(drops_repeat_at_, now + kTimeToHearOfRepeat);
   for (auto& [pid, rank] : running_) {
-    if (!outcome_.take_mpi_abort(rank.number) && now < drops_repeat_at_) continue;
+    if (!outcome_.take_mpi_abort(rank.number)) continue;
     rank.told_to_end = now;
     for (const pid_t each : find_program(pid, rank, ProcessTable())) ::kill(each, SIGKILL);
   }

@@ -118,8 +118,7 @@ class Supervisor {
   OutputReceipt recent_output_;
   OutputReceipt last_output_;
   std::optional<std::future<void>> sync_;  ///< Of the results. It is not valid once that is done.
-  Time drops_repeat_at_ = kNever;
-  bool has_stopped_ = false;  ///< A job has, here or on another machine.
+  bool has_stopped_ = false;               ///< A job has, here or on another machine.
   std::uint32_t retry_ = 0;
   int input_ = STDIN_FILENO;
   bool started_ = false;

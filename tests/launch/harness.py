@@ -22,6 +22,7 @@ GATHER = str(BIN / "gather_rank")
 STEPPER = str(BIN / "stepping_rank")
 PATIENCE = 60  # Seconds. Only a hang takes this long.
 STOPPED = 75
+FINISHED_BEFORE = 73
 SKIPPED = 77
 PORTS_OF_A_TEST = 32
 NOTE_FOLDERS = ("/dev/shm", "/var/tmp")

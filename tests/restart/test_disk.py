@@ -10,8 +10,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness import (BIN, LANDFALL, STOPPED, LaunchTest, environment_of, is_stopped, main,
-                     status_of, wait_for)
+from harness import (BIN, FINISHED_BEFORE, LANDFALL, STOPPED, LaunchTest, environment_of,
+                     is_stopped, main, status_of, wait_for)
 
 SAVER = str(BIN / "saving_rank")
 SAMPLES = Path(__file__).parent / "samples"
@@ -156,7 +156,9 @@ class C(DiskTest):
             self.assertEqual(job.finish(), status, job.text)
             self.assertIn(f"the sum is {step * (step + 1) // 2}, and the disk has step {step}",
                           job.text)
-        self.assertNotIn("the sum is", self.succeeds(self.launch(*line)))
+        job = self.launch(*line)
+        self.assertEqual(job.finish(), FINISHED_BEFORE, job.text)
+        self.assertNotIn("the sum is", job.text)
 
 
 class Fortran(C):

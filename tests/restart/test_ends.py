@@ -190,8 +190,10 @@ class Scripts(EndTest):
 
     def test_a_folder_tells_whether_its_runs_have_finished(self):
         for steps, status in (("barrier", 2), ("restore unfinished", 1), ("restore", 0),
-                              ("save=1 unfinished", 1), ("restore", 0)):
-            self.run_saver("--nodes 2", steps)
+                              ("save=1 unfinished", 1), ("restore barrier", 0)):
+            # A finished name is not used again, so the last two are another job.
+            is_second = steps in ("save=1 unfinished", "restore barrier")
+            self.run_saver("--nodes 2", steps, name="ice" if is_second else "sea")
             self.assertEqual(self.start(LANDFALL, "finished", self.dir).finish(), status, steps)
 
     def test_a_question_that_has_no_answer_is_not_taken_for_an_unfinished_run(self):

@@ -4,7 +4,7 @@ import os
 import re
 import shutil
 
-from harness import BIN, LANDFALL, STOPPED, main
+from harness import BIN, FINISHED_BEFORE, LANDFALL, STOPPED, main
 from test_disk import SAVER, DiskTest
 
 EXITER = BIN / "exiting_rank"
@@ -79,7 +79,7 @@ class FullDisks(ExitTest):
             fallocate -l 32m disk/other; line; rm disk/other; line; line; cat disk/results""")
         self.assertIn("its results may be lost", text)
         self.assertEqual(re.findall(r"gives \d+|sum \d+", text),
-                         ["gives 1", "gives 0", "gives 0", "sum 7", "sum 7"], text)
+                         ["gives 1", "gives 0", "gives 73", "sum 7", "sum 7"], text)
 
 
 class Repeats(ExitTest):
@@ -97,20 +97,67 @@ class Repeats(ExitTest):
         self.assertEqual(job.finish(), 1, job.text)
         self.assertIn(reason, job.text)
 
-    def test_a_finished_line_starts_nothing_if_the_launcher_has_the_name(self):
-        for run in self.each_launch("--job sea", "sh", "-c", f"echo began; {SAVER} restore save=1"):
-            for count in 2, 0:
-                text = "".join(map(self.succeeds, run()))
-                self.assertEqual(text.count("began"), count, text)
-            self.assertIn("has finished job 'sea'", text)
+    def assert_repeat(self, job, name):
+        self.assertEqual(job.finish(), FINISHED_BEFORE, job.text)
+        self.assertRegex(job.text, f"^landfall: this line has finished job '{name}'.*\n$")
 
-    def test_otherwise_nothing_follows_the_first_restore(self):
-        for run in self.each_launch("", "sh", "-c", f"{EXITER} none; echo converted"):
-            for count in 2, 0:
-                text = "".join(map(self.succeeds, run()))
-                self.assertEqual((text.count("results"), text.count("converted")), (count, count))
-            self.assertEqual(text.count("has finished job 'first'"), 1, text)
-            self.assertEqual(self.finished(), 0)
+    def test_a_finished_line_is_refused_and_starts_nothing_whoever_names_the_job(self):
+        for option, prefix in ("--job sea", ""), ("", "LANDFALL_JOB=sea"), (
+                "--job ice", "LANDFALL_JOB=sea"):
+            script = f"{prefix} {SAVER} restore save=1 > results.$LANDFALL_RANK"
+            for run in self.each_launch(option, "sh", "-c", script):
+                list(map(self.succeeds, run()))
+                for job in run():
+                    self.assert_repeat(job, "sea")
+                for rank in 0, 1:
+                    self.assertIn("saved 1", (self.folder / f"results.{rank}").read_text())
+                self.assertEqual(self.finished(), 0)
+
+    def test_also_on_hosts_and_from_another_working_folder(self):
+        options = f"--nodes 2 --job sea --checkpoint-dir {self.dir}"
+        self.succeeds(self.launch(options, SAVER, "save=1"))
+        self.assert_repeat(self.launch(f"{options} --hosts localhost,localhost", SAVER, "save=1"),
+                           "sea")
+        self.assert_repeat(self.start("env", "-C", "/", LANDFALL, "run", *options.split(), "--",
+                                      SAVER, "save=1"), "sea")
+
+    def test_members_with_one_command_are_told_apart_by_their_names(self):
+        def member(name):
+            return self.launch(f"--job {name} --checkpoint-dir {self.dir}", "sh", "-c",
+                               f"{SAVER} restore save=1 $(cat $LANDFALL_JOB 2> /dev/null)")
+        (self.folder / "two").write_text("unfinished")
+        self.succeeds(member("one"))
+        self.assertEqual(member("two").finish(), STOPPED)
+        self.assert_repeat(member("one"), "one")
+        (self.folder / "two").unlink()
+        self.assertIn("restored 1 whole", self.succeeds(member("two")))
+
+    def test_a_line_of_two_jobs_runs_again_only_once_both_may_go_on(self):
+        def run():
+            return self.launch(f"--checkpoint-dir {self.dir}", "sh", "-c", " && ".join(
+                f"LANDFALL_JOB={name} {SAVER} restore save=1" for name in ("spinup", "main")))
+        self.succeeds(run())
+        self.succeeds(self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", "main"))
+        refused = run()
+        self.assert_repeat(refused, "spinup")
+        self.follow_advice(refused.text)
+        self.assertEqual(self.succeeds(run()).count("restored 1 whole"), 2)
+
+        # As if the launcher had been killed between its two marks.
+        mark, = self.dir.glob("main/claim-000003/finished")
+        mark.rename(mark.with_name("ended"))
+        self.assert_repeat(run(), "spinup")
+        self.assertEqual(self.finished(), 0)
+
+    def test_a_run_that_was_too_short_for_a_checkpoint_has_finished_too(self):
+        self.run_saver("--nodes 2", "restore")
+        text = self.assert_refuses("holds a finished run", steps="restore barrier")
+        self.assertNotIn("--resume-as", text)
+
+    def test_a_finished_run_can_get_a_new_name(self):
+        self.run_saver("--nodes 2", "save=1", name="spinup")
+        self.succeeds(self.start(LANDFALL, "checkpoints", self.dir / "spinup", "--resume-as=sea"))
+        self.assert_restores(1)
 
     def test_another_line_is_refused_until_the_advice_is_followed(self):
         def run(steps):

@@ -52,7 +52,7 @@ class Members(DiskTest):
     def test_a_trial_without_a_checkpoint_does_not_hide_an_unfinished_run(self):
         self.run_saver("--nodes 2", "restore", name="ice")
         self.run_saver("--nodes 2", "save=1 unfinished")
-        self.assert_refuses("job 'sea' has not finished", name="ice")
+        self.assert_refuses("job 'sea' has not finished", steps="restore barrier", name="ice")
 
     def test_a_jobs_own_folder_is_listed_but_not_taken_for_a_new_one(self):
         self.run_saver("--nodes 2", "save=1 unfinished")

@@ -147,6 +147,13 @@ void refuse_beside(const Folder& other, const Identity& mine) {
       is_named ? "not finished" : "checkpoints there", name_job(mine.name), remedy));
 }
 
+std::string advise_after_end(const Folder& folder) {
+  const char* const afresh = "For a new run, choose another name or folder";
+  if (!folder.has_sealed()) return afresh;
+  return fmt::format("{}. To go on from its last checkpoint, first run {}", afresh,
+                     resuming_line(folder.root(), folder.job_name()));
+}
+
 Lineage trace_lineage(const Folder& folder) {
   Lineage lineage;
   for (const std::uint64_t number : folder.claims()) {

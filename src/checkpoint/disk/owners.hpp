@@ -17,6 +17,9 @@ void require_owner(const Folder& folder, const Identity& mine, bool allows_other
 /// `mine` has no checkpoint, and `other` holds a run that it must not pass over.
 [[noreturn]] void refuse_beside(const Folder& other, const Identity& mine);
 
+/// The ways on from a run that has come to its end.
+std::string advise_after_end(const Folder& folder);
+
 /// All claims that the folder's files tell of, for a new one to inherit.
 Lineage trace_lineage(const Folder& folder);
 

@@ -4,9 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/shell.hpp"
-#include "checkpoint/disk/finished_mark.hpp"
 #include "checkpoint/disk/owners.hpp"
-#include "checkpoint/run_end.hpp"
 
 namespace landfall::disk {
 namespace {
@@ -155,18 +153,24 @@ void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patienc
                               folder_.path().string(), last.host));
   }
   if (right == Right::adopt) return;
+  // Its results count even if it was too short for a checkpoint. One that has only stopped may be
+  // followed by its next shift.
+  const bool has_ended = folder_.has_ended();
+  if (has_ended && claim_.launch != 0 && last.launch == claim_.launch) {
+    throw Refusal(fmt::format(
+        "{} belongs to an earlier job of this `landfall run`. Give each job its own name: with "
+        "set_name within a program, or as in: LANDFALL_JOB=member$i ./model",
+        folder_.path().string()));
+  }
   if (folder_.has_sealed()) {
-    // One that has stopped may be followed by its next shift.
-    if (claim_.launch != 0 && last.launch == claim_.launch && folder_.has_ended()) {
-      throw Refusal(fmt::format(
-          "{} belongs to an earlier job of this `landfall run`. Give each job its own name: with "
-          "set_name within a program, or as in: LANDFALL_JOB=member$i ./model",
-          folder_.path().string()));
-    }
-    check_owner(right, last);
+    // A run's attempts may have different sizes.
+    require_owner(
+        folder_, claim_.owner,
+        allows_other_ranks_ || right == Right::resume || last.run_or_id() == claim_.run_or_id());
   } else if (right == Right::none && !is_same_run) {
     check_neighbours();
   }
+  if (has_ended && right == Right::none) check_end(last);
 }
 
 bool Tenancy::is_in_use(std::uint64_t number, const Claim& last, const Patience& patience) const {
@@ -225,23 +229,14 @@ void Tenancy::check_neighbours() const {
   }
 }
 
-void Tenancy::check_owner(Right right, const Claim& last) const {
-  // A run's attempts may have different sizes.
-  require_owner(
-      folder_, claim_.owner,
-      allows_other_ranks_ || right == Right::resume || last.run_or_id() == claim_.run_or_id());
-  if (right != Right::none || !folder_.has_ended()) return;
+void Tenancy::check_end(const Claim& last) const {
   const bool is_finished = folder_.is_finished();
-  if (is_finished && has_line(folder_, line_))
-    throw Repeat(describe_repeat(folder_.root(), folder_.job_name()));
   // Under another launcher, the script may just have left out `landfall finish`.
-  if (!is_finished && (line_ != 0 || last.owner.commands == claim_.owner.commands)) return;
+  if (!is_finished && (claim_.launch != 0 || last.owner.commands == claim_.owner.commands)) return;
   throw Refusal(fmt::format(
-      "{} holds {}. For a new run, choose another name or folder. To go on from its last "
-      "checkpoint, first run `landfall checkpoints {} --resume-as {}`",
-      folder_.path().string(),
+      "{} holds {}. {}", folder_.path().string(),
       is_finished ? "a finished run" : "a run that has come to its end with other arguments",
-      quote_for_shell(folder_.root()), folder_.job_name()));
+      advise_after_end(folder_)));
 }
 
 bool Tenancy::publish(std::uint64_t number) {

@@ -15,11 +15,6 @@ struct Superseded : Refusal {
       : Refusal("a later job has taken over " + folder.path().string()) {}
 };
 
-/// The folder's run has finished, by the line that is now run again.
-struct Repeat : Refusal {
-  using Refusal::Refusal;
-};
-
 /// One Job's use of a folder. Claims are numbered, and only the newest may add checkpoints.
 ///
 /// The lease only keeps a second job from taking a folder by mistake. If it misleads, as when the
@@ -62,8 +57,6 @@ class Tenancy {
   bool can_record_end() const { return is_held() || has_displaced_; }
   /// `has_ended` is whether the job has nothing more to do.
   void release(bool has_ended) const;
-  /// Before take(). As in finished_mark.hpp, or 0 under another launcher.
-  void set_line(std::uint64_t line) { line_ = line; }
   /// Before take(). The job restores only named arrays.
   void allow_other_ranks() { allows_other_ranks_ = true; }
 
@@ -86,7 +79,7 @@ class Tenancy {
   void examine(std::uint64_t newest, Right right, const Patience& patience);
   bool is_in_use(std::uint64_t number, const Claim& last, const Patience& patience) const;
   void check_neighbours() const;
-  void check_owner(Right right, const Claim& last) const;
+  void check_end(const Claim& last) const;
   /// False if another job was sooner.
   bool publish(std::uint64_t number);
 
@@ -98,7 +91,6 @@ class Tenancy {
   std::uint64_t next_ = 1;  ///< The number that the claim is to get.
   bool has_displaced_ = false;
   bool allows_other_ranks_ = false;
-  std::uint64_t line_ = 0;
   std::optional<std::uint64_t> follows_;  ///< The newest claim when the folder was examined.
 };
 

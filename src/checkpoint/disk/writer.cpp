@@ -16,7 +16,6 @@
 #include "base/machine.hpp"
 #include "base/version.hpp"
 #include "base/waiting.hpp"
-#include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "checkpoint/disk/desk.hpp"
 #include "checkpoint/disk/drain.hpp"
@@ -199,8 +198,6 @@ class Writer {
   void serve(const Desk::Request& request) {
     try {
       desk_.answer(request, kAnswer, answer(*request.line, request.fields));
-    } catch (const Repeat& refusal) {
-      desk_.answer(request, kRepeated, {refusal.what()});
     } catch (const Refusal& refusal) {
       desk_.answer(request, kRefused, {refusal.what()});
     } catch (const DiskError& error) {
@@ -243,7 +240,6 @@ class Writer {
       claim.attempt = number_at(request, 8);
       tenancy_ = Tenancy(folder_, claim, number_at(request, 9));
     }
-    tenancy_.set_line(own_line());
     if (number_at(request, 10) != 0) tenancy_.allow_other_ranks();
     drain_.open(number_at(request, 2) != 0 ? Tenancy::Right::resume : Tenancy::Right::none,
                 {time_to_notice(), settings_.grace});
@@ -277,7 +273,7 @@ class Writer {
     if (!newest && damaged == 0 && limit == kAfterAll && follows_a_job)
       log_line("no checkpoint of this job has reached {}", folder_.root().string());
     if (!newest) return fields_of(damaged);
-    if (limit == kAfterAll && own_line() == 0 &&
+    if (limit == kAfterAll && tenancy_.claim().launch == 0 &&
         folder_.claim_has(tenancy_.key_of(0).claim - 1, kEndedFile)) {
       log_line(
           "{} had come to its end, but goes on, since no script has marked it with `landfall "

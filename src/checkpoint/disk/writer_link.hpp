@@ -100,7 +100,6 @@ inline constexpr const char* kFarewell = "farewell";
 inline constexpr const char* kAnswer = "answer";
 /// The serial number, and a reason.
 inline constexpr const char* kRefused = "refused";
-inline constexpr const char* kRepeated = "repeated";
 inline constexpr const char* kDamaged = "damaged";
 /// The same, and the errno.
 inline constexpr const char* kFailed = "failed";

@@ -34,17 +34,19 @@ void Endings::print_once(int node, const std::string& label, const std::string& 
     log_line("{}{}", label, text);
 }
 
-/// A launcher exits so only if the ranks of all machines have exited with 0. A rank's own 75 is a
-/// failure, which has last words.
+/// A launcher exits so only if the ranks of all machines have exited with 0, now or in an earlier
+/// run. A rank's own status is a failure, which has last words.
 bool Endings::has_succeeded(int node, int status) const {
-  return status == 0 || (status == kStoppedStatus && !has_last_words(node));
+  return status == 0 ||
+         ((status == kStoppedStatus || status == kFinishedBeforeStatus) && !has_last_words(node));
 }
 
 void Endings::note_exit(int node, int status, Duration now) {
   last_exit_at_ = now;
   if (!has_last_words(node) || !last_words_.at(node).starts_with(kLeaves)) ended_at_ = now;
   if (has_succeeded(node, status)) {
-    success_ = status;
+    // A launcher that comes late finds the mark of this very run.
+    if (!succeeded_at_ || status != kFinishedBeforeStatus) success_ = status;
     succeeded_at_ = succeeded_at_.value_or(now);
   } else if (has_last_words(node)) {
     failures_.push_back({last_words_.at(node), status, now});

@@ -105,8 +105,6 @@ void Hub::receive(int node, const Fields& fields, Time now) {
     const auto job = PartialJob::from(fields);
     if (job > partial_job_) broadcasts_.push_back(fields);
     partial_job_ = std::max(partial_job_, job);
-  } else if (is_message(fields, message::kRepeat, 0)) {
-    if (!std::exchange(is_repeat_, true)) broadcasts_.push_back(fields);
   } else if (is_message(fields, message::kStopped, 0)) {
     has_stopped_ = true;
   } else if (is_message(fields, message::kBye, 0)) {

@@ -64,7 +64,6 @@ class Hub {
   bool started_ = false;
   bool closed_ = false;
   bool failed_ = false;
-  bool is_repeat_ = false;
   bool has_stopped_ = false;
   PartialJob partial_job_;
   std::vector<Fields> broadcasts_;

@@ -38,7 +38,6 @@ inline constexpr const char* kReturn = "return";
 /// Why no gather can succeed any more. Then the node, if that is the exit of one of its ranks.
 inline constexpr const char* kClosed = "closed";
 inline constexpr const char* kFailed = "failed";  ///< Why the job failed, or was not joined.
-inline constexpr const char* kRepeat = "repeat";  ///< This line has finished its job before.
 // Both ways, in a run with a job that lacks some of its ranks.
 /// As in PartialJob. Node 0 passes on each that is later than all before.
 inline constexpr const char* kPartialJob = "partial job";

@@ -14,8 +14,7 @@ constexpr std::size_t kMostMissing = 3;
 
 /// Any number of these may come between those.
 bool counts_as_missing(const Fields& envelope) {
-  return envelope[3] != message::kPartialJob && envelope[3] != message::kRepeat &&
-         envelope[3] != message::kStopped;
+  return envelope[3] != message::kPartialJob && envelope[3] != message::kStopped;
 }
 
 }  // namespace
