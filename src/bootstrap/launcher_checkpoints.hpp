@@ -75,6 +75,9 @@ inline constexpr const char* kStoredRequest = "stored";
 /// Fields: kind, rank, job, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.
 inline constexpr const char* kConfirmedRequest = "confirmed";
+/// Fields: kind, rank, the Job's name, step, an InputMark. A Job that has only some of the ranks
+/// has confirmed a checkpoint, which goes to the disk alone.
+inline constexpr const char* kUnheldRequest = "unheld";
 /// Fields: kind, rank. That checkpoint is confirmed, and the rank stops until it is killed.
 inline constexpr const char* kMovingRequest = "moving";
 /// Fields: kind, rank, job or nothing, and the rest of a kClaimRequest. A socket is attached, on
@@ -85,7 +88,7 @@ inline constexpr const char* kFetchRequest = "fetch";
 inline constexpr const char* kHeldAnswer = "held";
 /// Fields: kind.
 inline constexpr const char* kNothingAnswer = "nothing";
-/// Fields: kind. The Job has had a checkpoint, but the launchers have lost it.
+/// Fields: kind. The Job has had a checkpoint, but the launchers do not hold it.
 inline constexpr const char* kLostAnswer = "lost";
 /// Fields: kind, reason.
 inline constexpr const char* kRefusalAnswer = "refusal";

@@ -148,7 +148,16 @@ void Checkpoints::save(std::uint64_t step, GivenParts given, detail::Language la
   write_sealed_image(given, output, room.own.bytes(), check_);
   commit_new(step, own, room.theirs);
   if (are_all_named(given) && output.is_portable) outputs_.allow_other_sizes(job_.size());
-  if (progress_.moves) holder_.stop_to_move();
+  if (progress_.moves && is_safe_to_move(step)) holder_.stop_to_move();
+}
+
+bool Checkpoints::is_safe_to_move(std::uint64_t step) {
+  if (holder_.holds()) return true;
+  // A disk that fails or stalls must not hold up every checkpoint.
+  if (step_on_disk() < awaited_in_vain_) return false;
+  if (wait_for_disk()) return true;
+  awaited_in_vain_ = step;
+  return false;
 }
 
 void Checkpoints::vacate_spare() {
@@ -239,7 +248,7 @@ void Checkpoints::commit(Offer checkpoint) {
   }
   job_.world().barrier();
   if (disk_) disk_->confirm(progress_.sequence);
-  holder_.confirm(progress_.sequence);
+  holder_.confirm(progress_, checkpoint.step);
   spare().sequence = progress_.sequence;
   confirmed_ = std::move(checkpoint);
   loss_.clear();
@@ -258,8 +267,10 @@ std::optional<Offer> Checkpoints::agree_on_offer(GivenParts& given) {
     if (disk_) disk_->open(DiskCopies::Purpose::resume_from_memory);
     return offer;
   }
-  if (holder_.has_lost_checkpoint())
-    loss_ = "the last checkpoint is lost with the launchers that held it";
+  if (holder_.has_lost_checkpoint()) {
+    loss_ = holder_.holds() ? "the last checkpoint is lost with the launchers that held it"
+                            : "the job has confirmed checkpoints that no launcher holds";
+  }
   if (disk_) offer = disk_->load(are_all_named(given));
   if (!offer && holder_.has_lost_checkpoint())
     holder_.note_refusal("finds no checkpoint, though its job has had one");

@@ -60,6 +60,8 @@ class Checkpoints {
 
   /// Before anything changes the spare room.
   void vacate_spare();
+  /// Whether the next attempt is sure to get the checkpoint of `step`, which is the last.
+  bool is_safe_to_move(std::uint64_t step);
   /// Asks the launcher for `progress_`. An agree() must follow.
   void catch_up();
   std::optional<Offer> agree_on_offer(GivenParts& given);
@@ -137,6 +139,8 @@ class Checkpoints {
   int spare_ = 0;
   bool may_shrink_ = false;
   std::optional<Offer> confirmed_;
+  std::optional<std::uint64_t>
+      awaited_in_vain_;       ///< A step that did not reach the disk for a move.
   std::string loss_;          ///< Why the memory has no checkpoint, though one was confirmed.
   AttemptProgress progress_;  ///< As of the last commit, or of a later one by another Job.
   /// The largest hash of the named arrays that agree() has met, and the largest complement.

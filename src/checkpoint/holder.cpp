@@ -160,8 +160,9 @@ void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) con
                                 progress.input[0], progress.input[1], checkpoint.is_base));
 }
 
-void Holder::confirm(std::uint64_t sequence) const {
-  if (holds_) tell(kConfirmedRequest, fields_of(registration_.id, sequence));
+void Holder::confirm(const AttemptProgress& progress, std::uint64_t step) const {
+  if (holds_) return tell(kConfirmedRequest, fields_of(registration_.id, progress.sequence));
+  tell(kUnheldRequest, fields_of(registration_.name, step, progress.input[0], progress.input[1]));
 }
 
 void Holder::stop_to_move() const {
@@ -175,7 +176,7 @@ void Holder::stop_to_move() const {
 }
 
 std::optional<Offer> Holder::fetch() {
-  if (!holds_) return std::nullopt;
+  if (socket_ < 0) return std::nullopt;
   const Fd answers = open_question(kFetchRequest, registration_.introduction());
   const Fields answer = unpack(receive(answers).bytes);
   has_lost_checkpoint_ = answer.at(0) == kLostAnswer;

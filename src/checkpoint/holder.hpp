@@ -51,14 +51,16 @@ class Holder {
   /// Before each checkpoint. Throws Error(Code::mismatch) if another Job has this one's name,
   /// or if no restart could get the checkpoint.
   void claim();
-  AttemptProgress progress() const { return holds_ ? numbers().progress : AttemptProgress(); }
+  /// If not, a restart has only the disk.
+  bool holds() const { return holds_; }
+  AttemptProgress progress() const { return numbers().progress; }
   LauncherNumbers numbers() const;
   void note_refusal(const std::string& reason) const { tell(kRefusedRequest, {reason}); }
   /// The Job uses its --checkpoint-dir. `view` is as in disk::Tenancy.
   void note_folder(std::uint64_t view) const;
   /// Returns once the launcher holds the pieces.
   void store(const AttemptProgress& progress, const Offer& checkpoint) const;
-  void confirm(std::uint64_t sequence) const;
+  void confirm(const AttemptProgress& progress, std::uint64_t step) const;
   /// Stops the process, which the launcher then kills. The program must not see an error, nor do
   /// work that the next attempt repeats.
   [[noreturn]] void stop_to_move() const;

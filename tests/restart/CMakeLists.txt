@@ -130,6 +130,10 @@ foreach(class Failures Room Stalls Endings Sleepers Superseded StandIns Racks Dr
 endforeach()
 add_executable(partial_rank partial_rank.cpp)
 target_link_libraries(partial_rank PRIVATE landfall)
+add_executable(changing_rank changing_rank.cpp)
+target_link_libraries(changing_rank PRIVATE landfall)
+add_restart_tests(unheld Restarts FullDisks Growth)
+set_tests_properties(restart.unheld.FullDisks PROPERTIES LABELS no-sanitizer)
 add_library(dying_command MODULE dying_command.c)
 target_compile_definitions(dying_command PRIVATE _GNU_SOURCE)
 set_target_properties(dying_command PROPERTIES C_VISIBILITY_PRESET default

@@ -5,20 +5,11 @@
 #include <cstdio>
 #include <cstdlib>
 #include <string>
-#include <vector>
 
+#include "alone.hpp"
 #include "landfall/landfall.hpp"
 
 namespace {
-
-class Alone final : public landfall::Bootstrap {
- public:
-  int rank() const override { return 0; }
-  int size() const override { return 1; }
-  landfall::PlainVector<std::string> allgather(std::string_view mine) override {
-    return std::vector{std::string(mine)};
-  }
-};
 
 bool is_zero(const char* variable) {
   const char* value = std::getenv(variable);

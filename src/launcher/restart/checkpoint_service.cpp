@@ -233,10 +233,17 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     }
     attempt_.ownership.note_confirmation();
     attempt_.refusal.clear();
+  } else if (is_message(request, kUnheldRequest, 5)) {
+    note_unheld_(attempt_.ownership.describe_unheld(attempt_.plan.ballot, request[2],
+                                                    number_at(request, 3)));
+    note_input(request, 4);
+    attempt_.jobs_with_checkpoints.insert(request[2]);
+    attempt_.refusal.clear();
   } else if (is_message(request, kFetchRequest, 7)) {
     require_attached();
     attempt_.has_been_asked_for_base = true;
-    attempt_.jobs_with_checkpoints.insert(request[2]);
+    // A Job of only some ranks has no number here, and goes by its name.
+    attempt_.jobs_with_checkpoints.insert(request[request[2].empty() ? 3 : 2]);
     answer_fetch(rank, request, attached);
   } else {
     return false;
@@ -270,10 +277,14 @@ void CheckpointService::store(int rank, const Fields& request) {
   if (number_at(request, 7) != 0) checkpoint.copy_of = attempt_.plan.base.origin();
   checkpoint.has_folder = names_with_folders_.contains(checkpoint.owner.name);
   ledger_.store(rank, checkpoint, std::move(deposit));
-  stored_input_ =
-      std::max(stored_input_, digest_in({number_at(request, 5), number_at(request, 6)}));
+  note_input(request, 5);
   attempt_.jobs_with_checkpoints.insert(request[2]);
   attempt_.newest = std::max(attempt_.newest, id.sequence);
+}
+
+void CheckpointService::note_input(const Fields& request, std::size_t at) {
+  stored_input_ =
+      std::max(stored_input_, digest_in({number_at(request, at), number_at(request, at + 1)}));
 }
 
 std::shared_ptr<const Fd> CheckpointService::share(Fd file) {

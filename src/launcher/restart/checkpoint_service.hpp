@@ -29,6 +29,8 @@ class CheckpointService {
   CheckpointService(const Launch& whole, int places, StandardInput& input)
       : whole_(whole), ledger_(whole.layout, places), input_(input) {}
 
+  /// For each confirmed checkpoint that goes to the disk alone.
+  void on_unheld(std::function<void(const Checkpoint&)> note) { note_unheld_ = std::move(note); }
   /// `launch` has this launcher's place in the plan, and lasts as long as the attempt.
   void begin_attempt(const AttemptPlan& plan, const Launch& launch, bool coordinates);
   /// The attempt has failed, and another may follow.
@@ -80,6 +82,8 @@ class CheckpointService {
   void watch_files(const CheckpointId& origin);
   void answer_newest(int rank, const Fd& socket);
   void store(int rank, const Fields& request);
+  /// `at` is the request's InputMark.
+  void note_input(const Fields& request, std::size_t at);
   std::shared_ptr<const Fd> share(Fd file);
   /// Remembers the first refusal.
   void answer(int rank, const Fields& fields, const Fd& socket);
@@ -107,6 +111,7 @@ class CheckpointService {
   Ledger ledger_;
   StandardInput& input_;
   InputDigest stored_input_;
+  std::function<void(const Checkpoint&)> note_unheld_;
   Attempt attempt_;
   FolderKeeper folder_keeper_;
   std::set<std::string> names_with_folders_;

@@ -46,9 +46,8 @@ Fields Ownership::judge(std::optional<std::uint64_t> job, const Owner& asker, Ch
     return {kRefusalAnswer,
             fmt::format("cannot have the checkpoint of step {}: {}", base_.step, why)};
   };
-  if (!job && !base_.exists()) return {kNothingAnswer};
-  if (!job) return refuse("it is in a job of other ranks than the checkpoint has");
   const std::string& name = asker.name;
+  if (!job) return {base_.names.contains(hash_text(name)) ? kLostAnswer : kNothingAnswer};
   // Only one Job may do without a name, or it could get another's checkpoint after a restart.
   if (name.empty() || holders_.contains(name)) {
     if (Fields answer = claim(*job, asker, last); answer[0] == kRefusalAnswer) return answer;
@@ -89,6 +88,12 @@ Checkpoint Ownership::describe(const CheckpointId& id, std::uint64_t step) {
   if (owner == owners_.end()) throw Error(Code::startup, "its Job has claimed no name");
   names_.insert(hash_text(owner->second.name));
   return {.id = id, .step = step, .owner = owner->second, .names = names_, .shortfall = shortfall_};
+}
+
+Checkpoint Ownership::describe_unheld(std::uint32_t ballot, const std::string& name,
+                                      std::uint64_t step) {
+  names_.insert(hash_text(name));
+  return {.id = {ballot}, .step = step, .owner = {name}, .names = names_, .has_folder = true};
 }
 
 }  // namespace landfall

@@ -32,6 +32,9 @@ class Ownership {
   Fields judge(std::optional<std::uint64_t> job, const Owner& asker, Checkpoint& last);
   /// Throws Error(Code::startup) unless the Job's claim or restore was granted.
   Checkpoint describe(const CheckpointId& id, std::uint64_t step);
+  /// Of a Job that has only some of the ranks. Several may run at once, so its folder guards its
+  /// name.
+  Checkpoint describe_unheld(std::uint32_t ballot, const std::string& name, std::uint64_t step);
 
  private:
   /// Why `asker` may not be the Job that made the base, though it has that name.

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "base/format.hpp"
+#include "base/hash.hpp"
 #include "launcher/restart/dead_links.hpp"
 
 namespace landfall {
@@ -533,6 +534,14 @@ Checkpoint choose_base(const Launchers& idle) {
   }
   for (const History* each : list_histories(idle)) {
     if (each->stored.id == base.id) base.sequel.merge(each->stored.sequel);
+  }
+  for (const Status* each : idle) {
+    for (const auto& [name, ballot] : each->headway.unheld) {
+      base.names.insert(name);
+      // Its Job has gone on without the launchers since.
+      if (name == hash_text(base.owner.name) && ballot >= base.id.ballot)
+        base = {.id = {}, .names = base.names};
+    }
   }
   return base;
 }

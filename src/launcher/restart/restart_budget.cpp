@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
+
 namespace landfall {
 
 bool RestartBudget::may_restart() const {
@@ -34,9 +36,16 @@ void RestartBudget::note_confirmed(const Checkpoint& confirmed) {
   hear_headway({Headway::mark_of(confirmed), is_headway ? self_.history.restarts : 0});
 }
 
+void RestartBudget::note_unheld(const Checkpoint& confirmed) {
+  note_confirmed(confirmed);
+  hear_headway({.unheld = {{hash_text(confirmed.owner.name), confirmed.id.ballot}}});
+}
+
 void RestartBudget::hear_headway(const Headway& other) {
-  state_.has_news |= other.forgiven > self_.headway.forgiven;
+  const Headway before = self_.headway;
   self_.headway.merge(other);
+  state_.has_news |=
+      self_.headway.forgiven > before.forgiven || self_.headway.unheld != before.unheld;
 }
 
 void RestartBudget::judge_excuse(const Reaping& reaping) {

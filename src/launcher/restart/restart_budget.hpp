@@ -29,6 +29,8 @@ class RestartBudget : AgreementPart {
     may_have_headway_ |= self_.headway.is_passed_by(stored);
   }
   void note_confirmed(const Checkpoint& confirmed);
+  /// The same of one that no launcher holds.
+  void note_unheld(const Checkpoint& confirmed);
   void hear_headway(const Headway& other);
   void judge_excuse(const Reaping& reaping);
   void excuse_attempt();

@@ -96,11 +96,10 @@ class Restarter {
                    launch.seat ? launch.seat->run : RunId{}, clock_now()),
         input_(settings.startup_timeout, meeting ? kShutdownSpread : 0s),
         checkpoints_(launch, rules_.places, input_) {
-    checkpoints_.ledger().on_store([this](const Checkpoint& stored) {
-      agreement_.budget().note_stored(stored);
-      if (!legacy_) return;
-      agreement_.traces().note_stored(stored);
-      legacy_->keep(agreement_.status().trace);
+    checkpoints_.ledger().on_store(std::bind_front(&Restarter::note_stored, this));
+    checkpoints_.on_unheld([this](const Checkpoint& confirmed) {
+      note_stored(confirmed);
+      agreement_.budget().note_unheld(confirmed);
     });
     checkpoints_.ledger().on_confirm(
         std::bind_front(&RestartBudget::note_confirmed, &agreement_.budget()));
@@ -143,6 +142,13 @@ class Restarter {
   LauncherPhase phase() const { return agreement_.status().phase; }
   bool would_undo_move() {
     return agreement_.status().history.would_undo_move(checkpoints_.ledger().stored());
+  }
+
+  void note_stored(const Checkpoint& stored) {
+    agreement_.budget().note_stored(stored);
+    if (!legacy_) return;
+    agreement_.traces().note_stored(stored);
+    legacy_->keep(agreement_.status().trace);
   }
 
   void wait() {

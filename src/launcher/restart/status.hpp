@@ -93,6 +93,9 @@ struct Headway {
   /// Of the furthest confirmed checkpoint: how many jobs have had one, and its step.
   std::pair<std::uint64_t, std::uint64_t> furthest{};
   int forgiven = 0;  ///< The restarts before it, which no longer count.
+  /// By the hash of its name, the last attempt in which a Job has confirmed a checkpoint that no
+  /// launcher holds, since that Job had only some of the ranks.
+  std::map<std::uint64_t, std::uint32_t> unheld{};
 
   /// The first checkpoint only sets the mark, since it may be of the start or from the disk.
   bool is_passed_by(const Checkpoint& checkpoint) const {
@@ -101,6 +104,7 @@ struct Headway {
   void merge(const Headway& other) {
     furthest = std::max(furthest, other.furthest);
     forgiven = std::max(forgiven, other.forgiven);
+    for (const auto& [name, ballot] : other.unheld) unheld[name] = std::max(unheld[name], ballot);
   }
   static std::pair<std::uint64_t, std::uint64_t> mark_of(const Checkpoint& checkpoint) {
     return {checkpoint.names.size(), checkpoint.step};

@@ -1,0 +1,68 @@
+"""A job of only some ranks keeps its checkpoints on disk alone, and the launchers hear of each."""
+
+import re
+import signal
+
+from harness import BIN, main
+from test_disk import DiskTest
+
+MODEL = BIN / "changing_rank"
+
+
+def restored(text):
+    return [int(step) for step in re.findall(r"restored (\d+)", text)]
+
+
+class Restarts(DiskTest):
+    def options(self, restarts):
+        return f"--nodes 2 --heap 1MiB --max-restarts {restarts} --checkpoint-dir {self.dir}"
+
+    def test_an_older_checkpoint_in_memory_is_not_restored(self):
+        text = self.succeeds(self.launch(self.options(3), MODEL, "aoaa"))
+        self.assertEqual(restored(text), [0, 2, 4, 6], text)
+        self.assertIn("restart 2 of 4 from what is on disk", text)
+        self.assertIn("from step 6", text)
+
+    def test_nor_by_launchers_that_had_no_rank_of_the_smaller_job(self):
+        jobs = [self.launch_node(node, self.options(2), MODEL, "aoa") for node in range(2)]
+        self.assertEqual(restored("".join(map(self.succeeds, jobs))), [0, 2, 4])
+
+    def test_progress_gives_the_restarts_back(self):
+        text = self.succeeds(self.launch(self.options(1), MODEL, "oooo"))
+        self.assertEqual(restored(text), [0, 2, 4, 6], text)
+
+
+class FullDisks(DiskTest):
+    def test_a_job_that_has_had_checkpoints_does_not_begin_afresh(self):
+        (self.folder / "full").touch()
+        job = self.launch(f"--nodes 2 --max-restarts 1 --checkpoint-dir {self.dir}", MODEL, "oo",
+                          env={"LD_PRELOAD": str(BIN / "libfailing_disk.so")})
+        self.fails(job)
+        self.assertIn("has confirmed checkpoints that no launcher holds", job.text)
+        self.assertEqual(restored(job.text), [0], job.text)
+
+
+class Growth(DiskTest):
+    def boot(self, node):
+        return self.launch_node(node, "--nodes 4 --min-nodes 3 --heap 1MiB --max-restarts 3 "
+                                f"--checkpoint-dir {self.dir}", MODEL)
+
+    def test_it_grows_again_and_loses_no_step(self):
+        jobs = [self.boot(node) for node in range(4)]
+        jobs[0].await_text("confirmed 2 ")
+        self.kill_launcher(jobs.pop())
+        # As MPI would end it. The job itself has no rank there.
+        self.signal_all(self.processes("changing_rank", rank=0), signal.SIGKILL)
+        jobs[0].await_text(" of 3\n", 2)
+        jobs.append(self.boot(3))
+        jobs[0].await_text("restored", 3)
+        (self.folder / "end").touch()
+        text = "".join(map(self.succeeds, jobs))
+        self.assertIn("the job grows to 4 of 4 nodes", text)
+        # The checkpoint at which the job stops does not return.
+        last = int(re.findall(r"confirmed (\d+) of 3", text)[-1])
+        self.assertEqual(restored(text)[-1], last + 1, text)
+
+
+if __name__ == "__main__":
+    main()
