@@ -107,7 +107,12 @@ void DiskCopies::open(Purpose purpose) {
 }
 
 void DiskCopies::share_view() {
-  const std::uint64_t answered = job_.world().allreduce(line_->view(), Reduction::max);
+  claimants_ = line_->claimants();
+  std::array<std::uint64_t, 2> known{line_->view(), claimants_.size()};
+  job_.world().allreduce(known, Reduction::max);
+  const auto [answered, count] = known;
+  claimants_.resize(count);
+  if (count > 0) job_.world().allreduce(claimants_, Reduction::max);
   if (answered != 0) view_ = answered;
   holder_.note_folder(view_);
 }
@@ -292,6 +297,11 @@ std::optional<std::uint64_t> DiskCopies::step_on_disk() {
   std::array<std::uint64_t, 2> known{step.has_value(), step.value_or(0)};
   job_.world().allreduce(known, Reduction::max);
   return known[0] != 0 ? std::optional(known[1]) : std::nullopt;
+}
+
+std::uint64_t DiskCopies::sequence_on_disk() {
+  const disk::DrainStatus status = line_->status();
+  return job_.world().allreduce(job_.rank() == 0 ? status.sealed : 0, Reduction::max);
 }
 
 bool DiskCopies::wait(std::uint64_t step) {

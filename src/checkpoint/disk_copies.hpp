@@ -27,6 +27,8 @@ class DiskCopies {
   bool has_loaded() const { return loaded_.has_value(); }
   bool has_found_nothing() const { return has_found_nothing_; }
   void forget_loaded();
+  /// Not collective. The runs that have claimed the folder, as far as it has answered.
+  const std::vector<std::uint64_t>& claimants() const { return claimants_; }
 
   /// Before `own` is changed, which holds this rank's piece of checkpoint `sequence`. If that is
   /// still being written, `own` gets other memory.
@@ -37,6 +39,8 @@ class DiskCopies {
   void confirm(std::uint64_t sequence);
 
   std::optional<std::uint64_t> step_on_disk();
+  /// The newest of this Job's that is on disk, or 0.
+  std::uint64_t sequence_on_disk();
   /// For the last confirmed checkpoint, which has that step.
   bool wait(std::uint64_t step);
   /// Not collective.
@@ -45,7 +49,7 @@ class DiskCopies {
  private:
   bool on_any_rank(bool holds) const;
   bool claim(Purpose purpose);
-  /// Tells all launchers how node 0 has found the folder.
+  /// Tells all launchers how node 0 has found the folder, and all ranks who has had it.
   void share_view();
   /// Whether every node sees node 0's claim, and may write there. A job that has a checkpoint in
   /// memory is only told if not, since an error would lose that.
@@ -76,6 +80,7 @@ class DiskCopies {
   bool awaits_claim_ = false;  ///< Node 0's writer has not answered kOpen.
   bool is_stalled_ = false;    ///< This rank has given up waiting for its writer.
   std::uint64_t view_ = 0;     ///< As in Tenancy.
+  std::vector<std::uint64_t> claimants_;
   /// Holds the pieces that were loaded, or one that two later checkpoints have overtaken on its way
   /// to the disk.
   Area aside_;

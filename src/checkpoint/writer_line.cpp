@@ -176,6 +176,9 @@ void WriterLine::handle(Fields message, Fd attached) {
     if (asked->topic == disk::kOpen && kind == disk::kRefused) view_ = disk::kViewWasRefused;
     if (asked->topic == disk::kOpen && kind == disk::kAnswer) {
       view_ = number_at(message, 3);
+      claimants_.clear();
+      for (std::size_t at = 4; at < message.size(); ++at)
+        claimants_.push_back(number_at(message, at));
       // A later writer resumes the job, and must not take the folder as a new job would.
       asked->packets[0].first.at(2) = "1";
       if (backup_) backup_->post({asked->topic, 0, asked->packets});

@@ -58,6 +58,8 @@ class WriterLine {
   bool owes_answer();
   /// From the answer to kOpen, however late that has come. 0 until then.
   std::uint64_t view() const { return view_; }
+  /// The runs that have claimed the folder, as kOpen was answered.
+  const std::vector<std::uint64_t>& claimants() const { return claimants_; }
   /// How often a writer was found gone.
   std::uint64_t losses() const { return losses_; }
 
@@ -101,6 +103,7 @@ class WriterLine {
   Fd socket_;
   std::unique_ptr<WriterLine> backup_;
   std::uint64_t view_ = 0;
+  std::vector<std::uint64_t> claimants_;
   std::vector<Letter> letters_;
   std::uint64_t serial_ = 0;
   Answer answer_;  ///< To the question with that number.

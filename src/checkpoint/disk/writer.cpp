@@ -243,7 +243,10 @@ class Writer {
     if (number_at(request, 10) != 0) tenancy_.allow_other_ranks();
     drain_.open(number_at(request, 2) != 0 ? Tenancy::Right::resume : Tenancy::Right::none,
                 {time_to_notice(), settings_.grace});
-    return fields_of(tenancy_.is_held(), tenancy_.view());
+    Fields answer = fields_of(tenancy_.is_held(), tenancy_.view());
+    for (const std::uint64_t run : tenancy_.claim().superseded) answer.push_back(field_of(run));
+    if (tenancy_.is_held()) answer.push_back(field_of(tenancy_.claim().run_or_id()));
+    return answer;
   }
 
   Fields find_claim() {

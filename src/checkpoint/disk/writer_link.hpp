@@ -68,7 +68,7 @@ inline constexpr const char* kFinished = "finished";
 
 /// Whether it resumes, the Claim's ranks, program, commands, command, run and attempt, an earlier
 /// view, and whether checkpoints of any number of ranks will do. Gives whether the folder is
-/// claimed, and the view.
+/// claimed, the view, and the runs that have claimed it.
 inline constexpr const char* kOpen = "open";
 /// None. Gives whether node 0's claim can be seen, and whether that is known. It fails if this
 /// node may not write there.
