@@ -12,6 +12,9 @@ target_link_libraries(sums_rank PRIVATE landfall)
 add_executable(voting_rank voting_rank.cpp)
 target_link_libraries(voting_rank PRIVATE landfall)
 
+add_executable(watch_port watch_port.cpp)
+target_link_libraries(watch_port PRIVATE landfall_shm fmt::fmt)
+
 add_library(hashing_cards MODULE hashing_cards.cpp)
 
 function(add_network_tests)
