@@ -91,6 +91,15 @@ def cut_off(until=None):
     return story.fail(story.ranks[4:], "node_silent", node=0)
 
 
+def large_ones_lost(story=None, first_drop=None):
+    story = story or Story()
+    story.faults = [Fault("drop_large", FAULT_AT, nodes=[2], peers=[0], first_drop=first_drop)]
+    story.fail(story.ranks, "node_silent", node=2)
+    for rank in range(6):
+        story.error(rank)["message"] = "node 2 has been silent to node 0"
+    return story
+
+
 class Case(unittest.TestCase):
     def expect(self, story, *promises):
         self.assertEqual(story.broken(), set(promises))
@@ -469,24 +478,29 @@ class Silences(Case):
 
     def test_the_loss_of_large_datagrams_has_five_seconds_from_the_call_that_it_stops(self):
         for end, broken in ((8.99, []), (9.01, ["P4"])):
-            story = Story()
-            story.faults = [Fault("drop_large", FAULT_AT, nodes=[2], peers=[0])]
-            story.fail(story.ranks, "node_silent", node=2)
-            for rank in range(6):
-                story.error(rank)["message"] = "node 2 has been silent to node 0"
+            story = large_ones_lost()
             story.doctor(1, 3, end=end)
             self.expect(story, *broken)
 
-    def test_and_from_an_earlier_call_that_it_holds_up(self):
-        for held_until, broken in ((5.4, []), (5.6, ["P4"])):
+    def test_or_from_the_first_that_was_lost_if_that_is_later(self):
+        for first_drop, due in ((3.6, 9), (5, 10)):
+            for late, broken in ((-0.01, []), (0.01, ["P4"])):
+                story = large_ones_lost(first_drop=first_drop)
+                story.doctor(1, 3, end=due + late)
+                self.expect(story, *broken)
+
+    def test_a_slow_call_that_succeeds_has_not_needed_the_dead_link(self):
+        for end, broken in ((8.99, []), (9.01, ["P4"])):
             story = Story()
-            story.faults = [Fault("drop_large", FAULT_AT, nodes=[2], peers=[0])]
-            story.call(story.ranks[1], "flush", 3.4, held_until)
-            story.fail(story.ranks, "node_silent", node=2)
-            for rank in range(6):
-                story.error(rank)["message"] = "node 2 has been silent to node 0"
-            story.doctor(0, 3, end=8.9)
+            story.call(story.ranks[1], "flush", 3.4, 5.6)
+            large_ones_lost(story).doctor(0, 3, end=end)
             self.expect(story, *broken)
+
+    def test_a_rank_that_enters_late_puts_off_no_error(self):
+        story = large_ones_lost(first_drop=4)
+        story.doctor(5, 3, begin=6)
+        story.doctor(1, 3, end=9.01)
+        self.expect(story, "P4")
 
     def test_a_second_dead_link_puts_off_no_error(self):
         for end, broken in ((8.49, []), (8.51, ["P4"])):

@@ -145,12 +145,15 @@ class Ending:
         return gaps
 
     def first_stuck(self, fault: Fault) -> float:
-        """When the first call began that it held up, that failed, or whose step did."""
+        """When the first call began that failed, whose step did, or that outlasted the fault.
+
+        A call that succeeds while the link is dead has not needed it, however long it took.
+        """
         failures = [rank.first_failure for rank in self.ranks if rank.first_failure]
         steps = {(call.sequence, call.step) for call in failures if call.sequence}
-        starts = [c for rank in self.ranks for c in rank.calls if (c.sequence, c.step) in steps]
-        calls = (call for rank in self.ranks for call in rank.calls)
-        held = [call for call in calls if call.end - max(call.begin, fault.at) > PATIENCE_SECONDS]
+        calls = [call for rank in self.ranks for call in rank.calls]
+        starts = [call for call in calls if (call.sequence, call.step) in steps]
+        held = [call for call in calls if call.begin < fault.end <= call.end]
         return min((call.begin for call in failures + starts + held), default=-inf)
 
     @cached_property
@@ -165,8 +168,8 @@ class Ending:
     def lone_starts(self) -> list[float]:
         """From each, nothing else was wrong for 5 s, and one fault ended the job or had to.
 
-        That includes a dead link, since the workload needs every link all the time. Large datagrams
-        it needs only now and then. One dead link does not put off the error for another.
+        That includes a dead link from its first loss, since the workload soon needs every link.
+        Large datagrams it needs only now and then. One dead link puts off no error for another.
         """
         starts = []
         first_error = min(self.errors.values(), default=inf)
@@ -175,7 +178,7 @@ class Ending:
                 continue
             alike = self.bypassed_links if fault in self.bypassed_links else []
             others = sorted((f.at, f.end) for f in self.faults if f is not fault and f not in alike)
-            start = fault.at
+            start = max(fault.at, fault.first_drop or -inf)
             if fault.kind == "drop_large":
                 start = max(start, self.first_stuck(fault))
             for begin, end in others:

@@ -46,6 +46,7 @@ class Fault:
     nodes: list[int] = field(default_factory=list)
     peers: list[int] = field(default_factory=list)  # The far end of a cut. Empty: all others.
     inward: bool = False  # A one-way cut drops what the nodes would get, not what they send.
+    first_drop: float | None = None  # Heartbeats aside. No call has needed the link before.
 
     def __post_init__(self) -> None:
         if self.kind not in {*RANK_FAULTS, *ENGINE_FAULTS, *NODE_FAULTS, *CUTS, SUSPENSION}:

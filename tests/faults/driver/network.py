@@ -5,16 +5,22 @@ namespace of its own, so it needs no privilege and vanishes with the run.
 """
 
 import os
+import re
 import subprocess
+import time
 
 SANDBOX = ["unshare", "--map-root-user", "--net", "--mount"]
 INTERFACE = "eth0"
-LARGE_PACKET_BYTES = 1000
+# A sender cuts what is lost into equal fragments of up to 1,280 bytes. None is as small as this.
+LARGE_PACKET_BYTES = 700
+# The kinds of datagram before the heartbeat: see src/transport/udp/wire.hpp.
+OF_CALLS = "ip protocol udp @th,96,8 < 10"
+MEMORY_SECONDS = 3600  # Of the first drop.
 
 
-def tool(*command: str, script: str = "") -> None:
+def tool(*command: str, script: str = "") -> str:
     environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
-    subprocess.run(command, input=script, text=True, check=True, env=environment)
+    return subprocess.check_output(command, input=script, text=True, env=environment)
 
 
 def sandbox_refusal() -> str:
@@ -96,13 +102,26 @@ def drop(name: str, paths: list[tuple[list[int], list[int]]], only_large: bool) 
         return "{" + ", ".join(map(address, nodes)) + "}"
 
     size = f"ip length > {LARGE_PACKET_BYTES}" if only_large else ""
+    noted = [f"{match} add @{name} {{ ip saddr }}" for match in ("ip protocol tcp", OF_CALLS)]
     rules = [
         f"add rule bridge faults {name} ip saddr {addresses(sources)} "
-        f"ip daddr {addresses(targets)} {size} drop\n"
+        f"ip daddr {addresses(targets)} {size} {action}\n"
         for sources, targets in paths
+        for action in (*noted, "drop")
     ]
+    kind = f"type ipv4_addr; flags dynamic; timeout {MEMORY_SECONDS}s;"
+    senders = f"add set bridge faults {name} {{ {kind} }}\n"
     chain = f"add chain bridge faults {name} {{ type filter hook forward priority 0; }}\n"
-    tool("nft", "-f", "-", script="".join(["add table bridge faults\n", chain, *rules]))
+    tool("nft", "-f", "-", script="".join(["add table bridge faults\n", senders, chain, *rules]))
+
+
+def first_drop(name: str) -> float | None:
+    """When it first dropped what a call may have needed. The kernel has counted down since."""
+    timers = re.findall(r"expires (\w+)", tool("nft", f"list set bridge faults {name}"))
+    now = time.time()
+    units = {"h": 3600, "m": 60, "s": 1, "ms": 0.001}
+    lefts = (sum(int(n) * units[unit] for n, unit in re.findall(r"(\d+)(\D+)", t)) for t in timers)
+    return min((now - MEMORY_SECONDS + left for left in lefts), default=None)
 
 
 def spoil_first_card(node: int, match: str) -> None:

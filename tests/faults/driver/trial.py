@@ -181,6 +181,9 @@ class Trial:
         statuses = [each.returncode for each in awake]
         processes.kill_descendants()
 
+        for number, fault in enumerate(self.faults):
+            if fault.kind in CUTS and fault.spares_a_path(self.setup.nodes):
+                fault.first_drop = network.first_drop(f"cut{number}")
         (self.folder / "faults.jsonl").write_text("".join(f.to_json() + "\n" for f in self.faults))
         self.run = judge.load(self.job.logs, self.faults)
         self.violations += judge.judge(self.run)
