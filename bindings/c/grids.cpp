@@ -32,11 +32,12 @@ Indices to_indices(const int64_t* entries, int dimensions) {
 
 GridArray landfall::c::to_grid_array(const lf_grid_array& array, const Decomposition& grid) {
   const int dimensions = grid.shape().size();
+  const int64_t layers = array.layers == LF_NO_LAYERS ? 0 : array.layers == 0 ? 1 : array.layers;
   return {{static_cast<std::byte*>(array.data), array.bytes},
           array.element_bytes,
           landfall::Tag(array.tag != nullptr ? array.tag : ""),
           {to_indices(array.margins, dimensions), to_indices(array.margins_after, dimensions),
-           array.layers != 0 ? array.layers : 1, to_indices(array.order, dimensions)}};
+           layers, to_indices(array.order, dimensions)}};
 }
 
 lf_status lf_decompose(lf_team* team, int dimensions, const int64_t* shape, const int64_t* first,

@@ -358,6 +358,9 @@ LANDFALL_API lf_status lf_decomposition_box(const lf_decomposition* grid, int me
 /** Its plans and halos live on. Null is allowed. */
 LANDFALL_API void lf_decomposition_free(lf_decomposition* grid);
 
+/** As `layers`, for an array that has none, such as the tracers of a run without any. */
+#define LF_NO_LAYERS INT64_MAX
+
 /** An array that holds its rank's box, and has exactly the `bytes` for that. Any memory. */
 typedef struct lf_grid_array {
   void* data;
@@ -382,7 +385,7 @@ typedef struct lf_named_array {
    * and `tag` of `array` count. */
   const lf_decomposition* decomposition;
   lf_grid_array array;
-  const lf_array_form* form; /**< The extents of an array without a decomposition, or null. */
+  const lf_array_form* form; /**< Its extents, with any layers first and any margins, or null. */
 } lf_named_array;
 
 /** As lf_checkpoint and lf_restore. All ranks give the same names in the same order. */

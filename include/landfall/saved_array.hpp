@@ -53,7 +53,7 @@ requires Saveable<std::remove_cvref_t<T>> Named<T> named(std::string name, T&& a
   return {std::move(name), std::forward<T>(array)};
 }
 
-/// The same, for this rank's box of a global array. Margins are neither saved nor restored.
+/// The same, for this rank's box of a global array. Its margins are saved and restored too.
 template <class T>
 requires Elements<std::remove_cvref_t<T>> Named<T> named(std::string name, T&& array,
                                                          const Decomposition& decomposition,

@@ -123,6 +123,7 @@ class LANDFALL_API Team {
   friend class HaloPlan;
   friend class Job;
   friend struct mpi::Series;
+  friend struct TransposePlanner;
 
   /// A tag that is unique needs no count of its uses, which would stay as long as this team.
   Team subset(std::span<const int> members, std::uint64_t tag, bool is_unique) const;

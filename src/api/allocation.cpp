@@ -94,8 +94,7 @@ Extent unused_extent(Session& session, Bytes bytes, const char* action) {
   call.await(
       [&] { return session.is_over() || call.one_sided().is_done_with(reserved, bytes.data()); });
   const Extent addresses = extent_of({bytes.data(), reserved.bytes});
-  const bool in_use = call.steps().needs(addresses) || call.halos().uses(addresses);
-  if (!in_use || session.is_over()) return reserved;
+  if (!claims_of(call).needs(addresses) || session.is_over()) return reserved;
   throw Error(Code::invalid_argument,
               fmt::format("a buffer was {} while a released or started plan uses it", action));
 }
@@ -104,7 +103,7 @@ Extent unused_extent(Session& session, Bytes bytes, const char* action) {
 
 Allocation Job::allocate_bytes(std::size_t count, std::size_t element_bytes,
                                std::size_t alignment) {
-  return world_.state_->run_whole([&] {
+  return world_.state_->run_whole("allocate", [&] {
     CompoundCall call(*world_.state_, kAllocating);
     const std::uint64_t mine = bytes_for(count, element_bytes);
     const Extent place = agree_on_place(call, *session_, agree_on_need(call, mine, alignment));
@@ -122,7 +121,7 @@ void Job::reallocate_bytes(Allocation& block, std::size_t count, std::size_t ele
                            std::size_t alignment) {
   Arguments arguments = kAllocating;
   arguments.tag = Tag("resizing");
-  world_.state_->run_whole([&] {
+  world_.state_->run_whole("allocate", [&] {
     CompoundCall call(*world_.state_, arguments);
     Memory& memory = session_->memory();
     memory.locate_symmetric(block.bytes_.data(), block.bytes_.size(), "block");

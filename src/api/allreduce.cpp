@@ -90,9 +90,8 @@ class Values {
                   session.memory().may_be_second_address(area);
     // No step has a region over them before the last, and that is too late to refuse the call.
     const Session::Call call(session, Session::Call::Finishing{});
-    if (!call.steps().uses(Footprint(side_, buffer.data())) || session.is_over()) return;
-    throw Error(Code::invalid_argument,
-                "allreduce: `values` overlaps a buffer of a released or started plan");
+    if (!session.is_over())
+      claims_of(call).check_write(Footprint(side_, buffer.data()), "allreduce: `values`");
   }
 
   std::span<std::byte> buffer() const { return buffer_; }
@@ -234,10 +233,12 @@ void Team::allreduce(std::span<std::byte> buffer, const Layout& layout, Scalar t
   if (buffer.data() == nullptr && !buffer.empty())
     throw Error(Code::invalid_argument, "allreduce: `values` is null");
   const Values values(*state_->session(), buffer, layout, size_of(type));
-  // To the votes, a complex number is two real ones.
+  // To the votes, a complex number is two real ones. Only the tag tells them apart.
+  static constexpr Tag kComplex("complex"), kReal("real");
+  const Tag tag = is_complex(type) ? kComplex : kReal;
   if (is_complex(type)) type = type == Scalar::complex_f32 ? Scalar::f32 : Scalar::f64;
-  const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, values.size()};
-  state_->run_whole([&] {
+  const Arguments arguments{Operation::allreduce, 0, type, reduction, 0, values.size(), 0, tag};
+  state_->run_whole("allreduce", [&] {
     if (fits_in_votes(values, arguments)) return reduce_in_votes(*state_, values, arguments);
     const std::size_t most =
         is_one_node(*state_) ? kMostBytesEverywhereInANode : kMostBytesEverywhere;

@@ -23,16 +23,19 @@ Checkpoints& prepare(Job& job, Team::State& world, Operation call) {
   return *session.checkpoints;
 }
 
-/// A restore writes its arrays by plain copies, which no step's region would refuse.
-void check_not_in_a_step(Session& session, std::span<const std::span<std::byte>> arrays) {
+/// Checkpoints and restores make plain copies, which no step's region would refuse. A checkpoint
+/// may take margins that are being filled, since a step after the restore fills them again.
+void check_unclaimed(Session& session, const GivenParts& given, Operation operation) {
   const Session::Call call(session);
-  for (std::size_t index = 0; index < arrays.size(); ++index) {
-    const Side whole{{0, 1, {0, arrays[index].size()}, 0}, {}};
-    if (!call.steps().uses(Footprint(whole, arrays[index].data()))) continue;
-    throw Error(
-        Code::invalid_argument,
-        fmt::format("restore: array {} of {} overlaps a buffer of a released or started plan",
-                    index + 1, arrays.size()));
+  const Claims claims = claims_of(call);
+  for (std::size_t index = 0; index < given.size(); ++index) {
+    const GivenPart& each = given[index];
+    if (each.part.bytes == 0 || !claims.needs(extent_of(each.array))) continue;
+    const std::string subject = fmt::format("{}: {}", to_string(operation), label_of(given, index));
+    const Side side{{0, 1, {0, each.array.size()}, 0}, {}, each.cells};
+    const Footprint cells(side, each.array.data());
+    operation == Operation::restore ? claims.check_write(cells, subject)
+                                    : claims.check_read(cells, subject);
   }
 }
 
@@ -101,11 +104,12 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
   const detail::Language language = std::exchange(caller, detail::Language::cpp);
   run_hooks(*this, *std::shared_ptr(session_));
   Team::State& world = *world_.state_;
-  world.run_whole([&] {
+  world.run_whole("checkpoint", [&] {
     std::vector<std::span<std::byte>> unwritten;
     for (const Bytes array : arrays)
       unwritten.emplace_back(const_cast<std::byte*>(array.data()), array.size());
     GivenParts given = describe_arrays("checkpoint", unwritten, forms, names, size());
+    check_unclaimed(*session_, given, Operation::checkpoint);
     prepare(*this, world, Operation::checkpoint).save(step, std::move(given), language);
   });
   session_->show_checkpoint(step);
@@ -114,19 +118,21 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
 PlainVector<std::size_t> Job::saved_sizes() {
   Team::State& world = *world_.state_;
   return world.run_whole(
-      [&] { return prepare(*this, world, Operation::saved_sizes).saved_sizes(); });
+      "saved_sizes", [&] { return prepare(*this, world, Operation::saved_sizes).saved_sizes(); });
 }
 
 std::optional<std::uint64_t> Job::step_on_disk() {
   Team::State& world = *world_.state_;
-  return world.run_whole(
-      [&] { return prepare(*this, world, Operation::step_on_disk).step_on_disk(); });
+  return world.run_whole("step_on_disk", [&] {
+    return prepare(*this, world, Operation::step_on_disk).step_on_disk();
+  });
 }
 
 bool Job::wait_for_disk() {
   Team::State& world = *world_.state_;
-  return world.run_whole(
-      [&] { return prepare(*this, world, Operation::wait_for_disk).wait_for_disk(); });
+  return world.run_whole("wait_for_disk", [&] {
+    return prepare(*this, world, Operation::wait_for_disk).wait_for_disk();
+  });
 }
 
 bool Job::should_stop(std::chrono::duration<double> reserve) {
@@ -159,9 +165,9 @@ std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::b
                                                 std::span<const ArrayName> names) {
   check();
   Team::State& world = *world_.state_;
-  const std::optional<std::uint64_t> step = world.run_whole([&] {
+  const std::optional<std::uint64_t> step = world.run_whole("restore", [&] {
     GivenParts given = describe_arrays("restore", arrays, forms, names, size());
-    check_not_in_a_step(*session_, arrays);
+    check_unclaimed(*session_, given, Operation::restore);
     return prepare(*this, world, Operation::restore).restore(std::move(given));
   });
   keep_output(*this, *session_, "", [&] {

@@ -38,10 +38,8 @@ Schedule CompoundCall::schedule(const Exchange& exchange) const try {
 /// Call it from the handler of `error`. Once the other members are halfway through, it ends the
 /// job.
 void CompoundCall::fail(const Error& error) const {
-  if (arguments_.part == 0 || error.ends_job() || error.code() == Code::mismatch) throw;
-  Session::Call call(*team_.session(), Session::Call::Finishing{});
-  call.abort(std::string(to_string(arguments_.operation)) + " cannot go on: " + error.what());
-  call.fail();
+  if (arguments_.part == 0) throw;
+  team_.end_halfway(to_string(arguments_.operation), error);
 }
 
 }  // namespace landfall

@@ -37,7 +37,7 @@ class HaloPlan::State {
               {"the widths, corners or periodic sides", reach.hash()},
               {"the number, types or layers of their arrays",
                has_cells_ ? std::optional(cells) : std::nullopt}});
-    connect(team, *exchange, neighbours);
+    team_->past_refusal(kName, [&] { connect(team, *exchange, neighbours); });
     exchange_ =
         &Session::Call(session_, Session::Call::Finishing{}).halos().add(std::move(exchange));
   }
@@ -62,7 +62,8 @@ class HaloPlan::State {
         reject(fmt::format("array {} holds {}, but the halo was made for {}", i + 1, tags[i].name(),
                            tags_[i].name()));
       }
-      if (arrays[i].data() == nullptr) reject(fmt::format("array {} is null", i + 1));
+      if (arrays[i].data() == nullptr && !arrays[i].empty())
+        reject(fmt::format("array {} is null", i + 1));
       if (phase_ != Phase::idle && arrays[i].data() != arrays_[i].data())
         reject("it is released or started, and must keep its arrays until the step is done");
     }
@@ -74,32 +75,40 @@ class HaloPlan::State {
   void release() {
     Session::Call call(session_, kName, next_step());
     if (phase_ != Phase::idle) refuse("release");
-    open(call);
+    open(call, false);
     call.poll();
   }
 
-  void start() {
+  void start() try {
     Session::Call call(session_, kName, next_step());
     begin(call, "start");
     call.poll();
+  } catch (const Error& error) {
+    note_failure_before_start(error);
+    throw;
   }
 
-  void run() {
+  void run() try {
     Session::Call call(session_, kName, next_step());
     begin(call, "run");
     await(call);
+  } catch (const Error& error) {
+    note_failure_before_start(error);
+    throw;
   }
 
   bool test() {
     Session::Call call(session_, kName, exchange_->step(), Session::Call::Finishing{});
+    check_not_failed();
     if (phase_ != Phase::started) return true;
     if (!call.test([&] { return exchange_->is_idle(); })) return false;
-    phase_ = Phase::idle;
+    conclude(call);
     return true;
   }
 
   void wait() {
     Session::Call call(session_, kName, exchange_->step(), Session::Call::Finishing{});
+    check_not_failed();
     await(call);
   }
 
@@ -168,36 +177,46 @@ class HaloPlan::State {
                     phase_ == Phase::started ? "started; wait for it first" : "already released"));
   }
 
-  void check_margins_free(const Session::Call& call) const {
-    const auto is_shared = [&](Bytes array) {
-      return call.steps().needs(extent_of(array)) || call.halos().uses(extent_of(array));
-    };
-    const auto is_taken = [&](const Footprint& cells) {
-      return call.steps().uses(cells) || call.halos().fills(cells);
-    };
-    if (std::ranges::none_of(arrays_, is_shared) || !exchange_->any_margin(arrays_, is_taken))
-      return;
-    throw Error(Code::invalid_argument,
-                "halo: a released or started plan or halo uses cells that this one would fill");
+  /// A wait for a step that could not start must not look like success.
+  void note_failure_before_start(const Error& error) {
+    if (phase_ != Phase::started && session_.is_over()) failure_ = error;
   }
 
-  void open(Session::Call& call) {
-    for (std::size_t i = 0; i < arrays_.size(); ++i) {
-      if (allocations_[i] != 0 && allocation_of(arrays_[i]) != allocations_[i])
-        throw Error(Code::invalid_argument, "an array of this halo has been freed");
-    }
+  void check_not_failed() const {
+    if (failure_) throw Error(*failure_);
+  }
+
+  /// Changes nothing if it refuses the step.
+  void open(Session::Call& call, bool sends) {
     call.flush_all();
-    check_margins_free(call);
+    const Claims claims = claims_of(call);
+    if (phase_ == Phase::idle) check_not_freed();
+    if (sends) claims.check_send(*exchange_, arrays_);
+    if (phase_ != Phase::idle) return;
+    claims.check_receive(*exchange_, arrays_);
     call.halos().release(*exchange_, arrays_);
     phase_ = Phase::released;
   }
 
+  void check_not_freed() const {
+    for (std::size_t i = 0; i < arrays_.size(); ++i) {
+      if (allocations_[i] != 0 && allocation_of(arrays_[i]) != allocations_[i])
+        throw Error(Code::invalid_argument, "an array of this halo has been freed");
+    }
+  }
+
   void begin(Session::Call& call, const char* name) {
     if (phase_ == Phase::started) refuse(name);
-    phase_ == Phase::idle ? open(call) : call.flush_all();
+    open(call, true);
     call.await_unlocked([&] { exchange_->pack(); });
     exchange_->start();
     phase_ = Phase::started;
+  }
+
+  void conclude(const Session::Call& call) {
+    call.halos().hand_back(*exchange_);
+    call.activity().on_halo_step();
+    phase_ = Phase::idle;
   }
 
   void await(Session::Call& call) {
@@ -205,7 +224,7 @@ class HaloPlan::State {
     const DeadlockDetector::Wait wait(*team_->detector(), call, DeadlockDetector::Kind::halo,
                                       kName);
     call.await([&] { return exchange_->is_idle(); }, [&] { wait.look(); });
-    phase_ = Phase::idle;
+    conclude(call);
   }
 
   std::shared_ptr<Team::State> team_;
@@ -216,6 +235,7 @@ class HaloPlan::State {
   std::vector<std::uint64_t> allocations_;
   HaloExchange* exchange_ = nullptr;
   Phase phase_ = Phase::idle;
+  std::optional<Error> failure_;
   int exceptions_at_start_ = std::uncaught_exceptions();
 };
 
@@ -231,7 +251,7 @@ HaloPlan::State& live(const std::unique_ptr<HaloPlan::State>& state) {
 HaloPlan::HaloPlan(const Decomposition& grid, std::span<const GridArray> arrays,
                    const HaloOptions& options)
     : state_(grid.team().state_->run_whole(
-          [&] { return std::make_unique<State>(grid, arrays, options); })) {}
+          "halo", [&] { return std::make_unique<State>(grid, arrays, options); })) {}
 
 HaloPlan::HaloPlan(HaloPlan&& other) noexcept = default;
 

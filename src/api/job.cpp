@@ -147,8 +147,8 @@ void Job::leave() {
     Session::Call call(*session_);
     const DeadlockDetector::Wait wait(*world_.state_->detector(), call,
                                       DeadlockDetector::Kind::step,
-                                      "wait for a started plan, before leaving,");
-    call.await([&] { return !call.steps().has_started_step(); }, [&] { wait.look(); });
+                                      "wait for a started plan or halo, before leaving,");
+    call.await([&] { return !claims_of(call).has_started_step(); }, [&] { wait.look(); });
     call.steps().hasten();  // No exception will abort the job any more.
     call.steps().show_farewells();
     RankState running = RankState::running;

@@ -1,3 +1,5 @@
+#include "api/plan.hpp"
+
 #include <fmt/format.h>
 
 #include "api/request.hpp"
@@ -36,11 +38,15 @@ class Plan::State {
         use_(use) {
     if (use == Use::once) {
       start_in_team();
-      return;
+    } else {
+      room_ = Workspace(session_.memory(), sizeof(Slot));
     }
+  }
+
+  /// The step that makes one for repeated use.
+  void agree() {
     Arguments arguments = vote_.arguments;
     arguments.planning = 1;
-    Workspace room(session_.memory(), sizeof(Slot));
     VoteHeader planning = vote_for(arguments, vote_.balance);
     planning.raised = schedule_.driver() == Driver::ranks ? 1 : 0;
     if (team_->step(Team::State::Turn(*team_), planning, nullptr).raised != 0)
@@ -49,7 +55,7 @@ class Plan::State {
     vote_.id.context = team_->child_context();
     Session::Call(session_, Session::Call::Finishing{})
         .steps()
-        .add(vote_.id.context, team_->membership(), std::move(room));
+        .add(vote_.id.context, team_->membership(), std::move(room_));
   }
 
   bool is_forked() const { return session_.is_forked(); }
@@ -72,7 +78,7 @@ class Plan::State {
     request_ && !is_started() ? check_callable() : check_usable();
     Session::Call call(session_, operation_, next_step());
     const Fraction share = checked_share(done, all);
-    if (share.done != 0) call.steps().check_send(schedule_);
+    if (share.done != 0) claims_of(call).check_send(schedule_);
     if (!request_) open(call);
     const bool sends = pace_.advance(share, clock_now());
     if (sends || (ready_.done == 0 && share.done != 0)) request_->mark_ready(call, pace_.sent());
@@ -89,7 +95,7 @@ class Plan::State {
     Session::Call call(session_, operation_, next_step());
     if (is_started())
       throw Error(Code::invalid_argument, "start: the plan is started; wait for it first");
-    call.steps().check_send(schedule_);
+    claims_of(call).check_send(schedule_);
     if (!request_) open(call);
     ++steps_;
     request_->start(call);
@@ -257,6 +263,7 @@ class Plan::State {
   Serials allocations_;
   const char* operation_;
   Use use_;
+  Workspace room_;  ///< For its Slot, until the members have agreed.
   std::uint64_t steps_ = 0;
   std::optional<Request> request_;
   SlabPace pace_;
@@ -277,10 +284,20 @@ Plan::State& live(const std::unique_ptr<Plan::State>& state) {
 
 }  // namespace
 
+PlanDraft::PlanDraft(std::shared_ptr<Team::State> team, const Exchange& exchange)
+    : state_(
+          std::make_unique<Plan::State>(std::move(team), exchange, Plan::State::Use::repeatedly)) {}
+
+PlanDraft::~PlanDraft() = default;
+
+Plan PlanDraft::agree() {
+  state_->agree();
+  return Plan(std::move(state_));
+}
+
 Plan Team::plan(const Exchange& exchange) const {
-  return state_->run_whole([&] {
-    return Plan(std::make_unique<Plan::State>(state_, exchange, Plan::State::Use::repeatedly));
-  });
+  return state_->run_whole(to_string(operation_of(exchange.pattern)),
+                           [&] { return PlanDraft(state_, exchange).agree(); });
 }
 
 Plan Team::start(const Exchange& exchange) const {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/team_state.hpp"
 #include "collective/mismatch.hpp"
 
 namespace landfall {
@@ -45,10 +46,7 @@ std::optional<int> leaving_member(const Session& session, const Membership& team
 Request::Request(Session& session, Session::Call& call, const Membership& team,
                  const VoteHeader& vote, const Schedule* schedule)
     : session_(session), team_(team), step_(call.aborting_without_heap([&]() -> Step& {
-        if (schedule != nullptr && call.halos().fills(schedule->writes())) {
-          throw Error(Code::invalid_argument,
-                      "`receive` overlaps the margins of a released or started halo");
-        }
+        if (schedule != nullptr) claims_of(call).check_receive(*schedule);
         return call.steps().open(vote, schedule);
       })) {}
 

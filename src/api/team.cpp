@@ -45,7 +45,7 @@ std::optional<Team> Team::split(int colour, int key) const {
   state_->session()->check_not_forked();
   // Now, since the others would have a team that lacks this rank.
   Workspace room(state_->session()->memory(), sizeof(Slot));
-  return state_->run_whole([&]() -> std::optional<Team> {
+  return state_->run_whole("split", [&]() -> std::optional<Team> {
     CompoundCall call(*state_, {.operation = Operation::split});
     std::vector<int> members =
         find_fellows(rank(), size(), {colour, key},

@@ -1,6 +1,11 @@
 #include "api/team_state.hpp"
 
 namespace landfall {
+namespace {
+
+const char* name_of(const Exchange& exchange) { return to_string(operation_of(exchange.pattern)); }
+
+}  // namespace
 
 Team::State::Turn::Turn(State& team) : team_(team) {
   team.session_->check_not_forked();
@@ -34,14 +39,21 @@ std::shared_ptr<Team::State> Team::State::make_named(std::uint64_t name, bool is
 
 Schedule Team::State::schedule(const Exchange& exchange, bool is_plan) const {
   session_->check_not_forked();
-  return numbering_errors([&]() -> Schedule {
+  return numbering_errors(name_of(exchange), [&]() -> Schedule {
     return {*membership_, exchange, session_->memory(), session_->job().heap_bytes, is_plan};
   });
 }
 
+void Team::State::end_halfway(const char* call, const Error& error) const {
+  if (error.ends_job() || error.code() == Code::mismatch) throw;
+  Session::Call ending(*session_, call, next_step(), Session::Call::Finishing{});
+  ending.abort(std::string(call) + " cannot go on: " + error.what());
+  ending.fail();
+}
+
 Request Team::State::start(const Turn&, Session::Call& call, VoteHeader vote,
                            const Schedule* schedule, Bytes values) {
-  if (schedule != nullptr) call.steps().check_send(*schedule);
+  if (schedule != nullptr) claims_of(call).check_send(*schedule);
   vote.id = {context_, next_step()};
   Request request(*session_, call, *membership_, vote, schedule);
   ++steps_;
@@ -70,8 +82,8 @@ void Team::State::vote(const Arguments& arguments, std::span<std::byte> values) 
 void Team::State::exchange(const Exchange& exchange) {
   session_->check_not_forked();
   KeptSchedules& kept = session_->kept_schedules();
-  auto entry =
-      numbering_errors([&] { return kept.take(membership_, exchange, session_->memory()); });
+  auto entry = numbering_errors(
+      name_of(exchange), [&] { return kept.take(membership_, exchange, session_->memory()); });
   const Shape& shape = entry->schedule.shape();
   step(Turn(*this), vote_for(shape.arguments, shape.balance), &entry->schedule);
   kept.keep(std::move(entry));

@@ -2,10 +2,13 @@
 
 #include "api/deadlock_detector.hpp"
 #include "collective/schedule.hpp"
+#include "grid/claims.hpp"
 #include "landfall/team.hpp"
 #include "runtime/session.hpp"
 
 namespace landfall {
+
+inline Claims claims_of(const Session::Call& call) { return {call.steps(), call.halos()}; }
 
 /// What all copies of a Team share: its members, and the count of its steps.
 class Team::State {
@@ -49,27 +52,38 @@ class Team::State {
   /// Long work before a step, such as reserving pages, notices the job's end without knowing a
   /// step.
   template <class Body>
-  decltype(auto) numbering_errors(Body body) const {
+  decltype(auto) numbering_errors(const char* call, Body body) const {
     try {
       return body();
     } catch (const Error& error) {
-      if (!error.ends_job() || error.step() != 0) throw;
-      throw Error(error.code(), error.what(), next_step(), error.rank(), error.node());
+      if (error.ends_job() && error.step() == 0) session_->check_not_failed(call, next_step());
+      throw;
     }
   }
 
   /// Runs `body`, a call that goes on after one of the team's steps. The other members count on
   /// the rest of it from then on, so a full heap ends the job.
   template <class Body>
-  decltype(auto) run_whole(Body body) {
+  decltype(auto) run_whole(const char* call, Body body) {
     const std::uint64_t first = next_step();
     try {
-      return numbering_errors(body);
+      return numbering_errors(call, body);
     } catch (const std::bad_alloc&) {
       if (next_step() == first) throw;
       Session::Call(*session_, Session::Call::Finishing{}).abort_without_heap();
     }
   }
+
+  /// Runs `body`, a part of a `call` that comes after its first step. The other members are
+  /// halfway through, so a refusal ends the job.
+  template <class Body>
+  decltype(auto) past_refusal(const char* call, Body body) const try {
+    return body();
+  } catch (const Error& error) {
+    end_halfway(call, error);
+  }
+  /// For the handler of such an `error`.
+  [[noreturn]] void end_halfway(const char* call, const Error& error) const;
 
   std::uint64_t next_step() const { return steps_ + 1; }
   /// A context for what the last step made: a plan, or the team of one colour.

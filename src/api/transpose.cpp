@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "api/agreement.hpp"
+#include "api/plan.hpp"
+#include "api/team_state.hpp"
 #include "base/device_memory.hpp"
 #include "base/hash.hpp"
 #include "grid/boxes.hpp"
@@ -82,9 +84,49 @@ std::int64_t count_slabs(const GridBox& box, const GridArray& array, const Indic
 }  // namespace
 
 struct TransposePlanner {
-  static Plan in_slabs(Plan plan, std::int64_t slabs) {
-    plan.count_in_slabs(std::in_range<int>(slabs) ? static_cast<int>(slabs) : 1);
-    return plan;
+  /// One of the two arrays.
+  struct End {
+    const Decomposition& grid;
+    const GridArray& array;
+    StoredBox stored;
+  };
+
+  /// Whatever can be refused comes before the first step.
+  static Plan plan(const End& from, const End& to, const GridArray& model) {
+    const Team& team = from.grid.team();
+    return team.state_->run_whole("transpose", [&] {
+      const std::vector<int> members =
+          linked_ranks(from.grid.boxes(), to.grid.boxes(), team.rank());
+      const Team row =
+          team.subset(members, hash_of(hash_text("transpose"), team.steps_begun()), true);
+      std::optional<PlanDraft> draft;
+      const auto draw_up = [&](const Indices& order) {
+        const BoxLayout send(from.stored, from.grid.box(), to.grid.boxes(), members, order);
+        const BoxLayout receive(to.stored, to.grid.box(), from.grid.boxes(), members, order);
+        draft.emplace(row.state_,
+                      Exchange{Pattern::alltoallv, from.stored.bytes(), to.stored.bytes(), 0,
+                               send.layout(), receive.layout(), model.element_bytes, model.tag});
+      };
+      draw_up(from.stored.order());
+      // Members that disagree would go on to look for each other in different teams.
+      const bool has_cells = from.grid.box().cells() + to.grid.box().cells() != 0;
+      agree_on(team, "transpose",
+               {{"`from`", fingerprint(from.grid.shape(), from.grid.boxes())},
+                {"`to`", fingerprint(to.grid.shape(), to.grid.boxes())},
+                {"the type or the layers of their arrays",
+                 has_cells ? std::optional(hash_of_cells(model)) : std::nullopt}});
+      return team.state_->past_refusal("transpose", [&] {
+        const Indices order = common_order(from.grid, from.stored.order());
+        if (order != from.stored.order()) draw_up(order);
+        Plan plan = draft->agree();
+        const std::int64_t slabs =
+            count_slabs(from.grid.box(), from.array, from.stored.order(), order, to.grid.boxes());
+        plan.count_in_slabs(std::in_range<int>(slabs) ? static_cast<int>(slabs) : 1);
+        // Each row has agreed by itself, and a fault must fail this call on all or on none.
+        team.barrier();
+        return plan;
+      });
+    });
   }
 };
 
@@ -108,23 +150,7 @@ Plan plan_transpose(const Decomposition& from, const GridArray& source, const De
   const StoredBox received(to.box(), destination, "transpose: `destination`");
   require_host_memory(sent.bytes().data(), "source", "transpose");
   require_host_memory(received.bytes().data(), "destination", "transpose");
-  // Members that disagree would go on to look for each other in different teams.
-  agree_on(team, "transpose",
-           {{"`from`", fingerprint(from.shape(), from.boxes())},
-            {"`to`", fingerprint(to.shape(), to.boxes())},
-            {"the type or the layers of their arrays",
-             sends || receives ? std::optional(hash_of_cells(model)) : std::nullopt}});
-
-  const Indices order = common_order(from, sent.order());
-  const std::vector<int> members = linked_ranks(from.boxes(), to.boxes(), team.rank());
-  const BoxLayout send(sent, from.box(), to.boxes(), members, order);
-  const BoxLayout receive(received, to.box(), from.boxes(), members, order);
-  constexpr std::uint64_t kTag = hash_text("transpose");
-  const Exchange exchange{Pattern::alltoallv, sent.bytes(),     received.bytes(),    0,
-                          send.layout(),      receive.layout(), model.element_bytes, model.tag};
-  return TransposePlanner::in_slabs(
-      team.subset(members, kTag).plan(exchange),
-      count_slabs(from.box(), source, sent.order(), order, to.boxes()));
+  return TransposePlanner::plan({from, source, sent}, {to, destination, received}, model);
 }
 
 }  // namespace landfall

@@ -36,6 +36,7 @@ Schedule::Schedule(const Membership& team, const Exchange& exchange, NodeMemory&
       sends_symmetric_(send_.may_be_symmetric(heap_bytes)),
       receives_symmetric_(receive_.may_be_symmetric(heap_bytes)),
       packs_(may_overwrite_send()),
+      is_in_place_(packs_ || (is_plan && may_land_in_unsent(exchange))),
       least_for_ranks_(is_plan || is_shared_ ? UINT64_MAX : least_block_for_ranks(team)),
       totals_(count_blocks()),
       driver_(choose_driver(team, is_plan && !send_.is_ordinary() && !receive_.is_ordinary())),
@@ -59,9 +60,9 @@ bool Schedule::still_fits() const {
          memory_.is_out_of_reach() == was_out_of_reach_ && !may_share_pages();
 }
 
-bool Schedule::may_share_pages() const {
+bool Schedule::may_share_pages(const Footprint& read) const {
   return (send_.is_ordinary() || receive_.is_ordinary()) &&
-         memory_.may_alias(reads().addresses(), writes().addresses());
+         memory_.may_alias(read.addresses(), writes().addresses());
 }
 
 bool Schedule::may_overwrite_send() const {
@@ -77,6 +78,14 @@ bool Schedule::may_overwrite_send() const {
   const bool is_in_place =
       !receive_.has_gaps() && own.data() == receive_.at(receive_.block(team_.member())).data();
   return reads().overlaps(writes(), stamina, is_in_place ? extent_of(own) : Extent{});
+}
+
+bool Schedule::may_land_in_unsent(const Exchange& exchange) const {
+  if (shape_.send.uneven.empty()) return false;  // Even blocks take all of it.
+  const Side side = whole_send_of(exchange);
+  const Footprint all(side, exchange.send.data());
+  const Stamina stamina([this] { return memory_.check_job(), false; });
+  return all.overlaps(writes(), stamina) || may_share_pages(all);
 }
 
 Schedule::Totals Schedule::count_blocks() const {

@@ -34,13 +34,16 @@ class Schedule {
   bool stage_early(std::uint64_t& done, const BlockPart& part) const;
   /// Whether parts may leave before the step is entered. Others' puts could pass them in a
   /// symmetric buffer, and a step in place has no open region until then.
-  bool may_send_early() const { return sent_bytes() != 0 && !awaits_entry() && !packs_; }
+  bool may_send_early() const { return sent_bytes() != 0 && !awaits_entry() && !is_in_place_; }
   BlockPart part(Fraction from, Fraction to) const { return {from, to, element_bytes_}; }
   BlockPart rest_from(Fraction from) const { return part(from, {1, 1}); }
   /// Whether blocks land where others are sent from, and so only once those have been copied.
   bool packs() const { return packs_; }
+  /// Whether blocks land in `send`, even where none is sent from. The program may fill all of that
+  /// until it starts the step.
+  bool is_in_place() const { return is_in_place_; }
   /// Whether `receive` may now be a second mapping of `send`. It asks Linux.
-  bool may_share_pages() const;
+  bool may_share_pages() const { return may_share_pages(reads()); }
   /// Other members' puts can reach `send`, so its copy is left to pack(), once all have entered.
   bool packs_late() const;
   /// Copies a part, from `done` on, and moves that on. False if nothing was left.
@@ -114,7 +117,9 @@ class Schedule {
   Totals count_blocks() const;
   bool needs_no_carrier() const;
   bool relays() const;
+  bool may_share_pages(const Footprint& read) const;
   bool may_overwrite_send() const;
+  bool may_land_in_unsent(const Exchange& exchange) const;
   bool takes_copy(const BlockBuffer& buffer, Borrower borrower, const Traffic& traffic);
   void place_receive();
   void place_send(bool may_leave_to_ranks);
@@ -131,6 +136,7 @@ class Schedule {
   bool sends_symmetric_;
   bool receives_symmetric_;
   bool packs_;
+  bool is_in_place_;
   std::uint64_t least_for_ranks_;
   Totals totals_;
   Driver driver_;

@@ -48,6 +48,10 @@ class Shaper {
     reject("`pattern` is none of the known ones");
   }
 
+  Side whole_send() const {
+    return same_for_all({exchange_.send.size(), exchange_.send_layout, "send", false});
+  }
+
   template <class... Args>
   [[noreturn]] void reject(fmt::format_string<Args...> text, Args&&... args) const {
     throw Error(Code::invalid_argument,
@@ -271,5 +275,7 @@ Shape shape_of(const Exchange& exchange, int member, int members) {
   });
   return shape;
 }
+
+Side whole_send_of(const Exchange& exchange) { return Shaper(exchange, 0, 1).whole_send(); }
 
 }  // namespace landfall

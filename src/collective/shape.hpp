@@ -41,5 +41,7 @@ struct Shape {
 
 /// Throws Error(Code::invalid_argument) that names the argument which does not fit.
 Shape shape_of(const Exchange& exchange, int member, int members);
+/// All elements of `send` as one block, whether or not the exchange has a block for them.
+Side whole_send_of(const Exchange& exchange);
 
 }  // namespace landfall

@@ -98,7 +98,7 @@ bool Step::advance(Time now, bool may_stage) {
 
 bool Step::is_packed() const {
   if (schedule_->packs_late()) return packed_ == schedule_->send().copy_bytes();
-  return !schedule_->packs() || state_ != State::released;
+  return !schedule_->is_in_place() || state_ != State::released;
 }
 
 bool Step::may_open() const {

@@ -16,16 +16,6 @@ bool meet(const Node& node, const Footprint& footprint, const auto& addresses) t
   return false;
 }
 
-bool any_touches(const Node& node, const auto& steps, const auto& addresses, const Extent hull,
-                 bool counts_later_reads) {
-  return std::ranges::any_of(steps, [&](const auto& step) {
-    if (!overlap(step.writes, hull) && !overlap(step.reads, hull)) return false;
-    return meet(node, step->schedule()->writes(), addresses) ||
-           ((counts_later_reads || step->holds_send()) &&
-            meet(node, step->schedule()->reads(), addresses));
-  });
-}
-
 }  // namespace
 
 Steps::Steps(StepParts parts)
@@ -38,10 +28,6 @@ void Steps::add(std::uint64_t context, const std::shared_ptr<const Membership>& 
 }
 
 Step& Steps::open(const VoteHeader& vote, const Schedule* schedule) {
-  if (schedule != nullptr && uses(schedule->writes())) {
-    throw Error(Code::invalid_argument,
-                "`receive` overlaps a buffer of a released or started plan");
-  }
   Context& context = contexts_.at(vote.id.context);
   LANDFALL_ASSERT(!inboxes_.is_decided(vote.id));
   Step& step = context.undecided.emplace_back(parts_, context.neighbours, vote, schedule,
@@ -77,17 +63,6 @@ void Steps::set_parked(Context& context, bool is_parked) {
   if (is_parked == std::exchange(context.is_parked, is_parked)) return;
   if (context.undecided.front().is_driven_by(Driver::ranks))
     parked_on_socket_ += is_parked ? 1 : -1;
-}
-
-void Steps::check_send(const Schedule& schedule) const {
-  for (const WithBlocks& step : with_blocks_) {
-    if (!overlap(step.writes, schedule.reads().hull())) continue;
-    if (step->schedule() == &schedule ||
-        !meet(parts_.node, schedule.reads(), step->schedule()->writes()))
-      continue;
-    throw Error(Code::invalid_argument,
-                "`send` overlaps the receive area of a released or started plan");
-  }
 }
 
 void Steps::close(Step& step) {
@@ -218,12 +193,26 @@ Time Steps::deadline() const {
   return deadline;
 }
 
-bool Steps::uses(const Footprint& footprint) const {
-  return any_touches(parts_.node, with_blocks_, footprint, footprint.hull(), false);
+bool Steps::fills(const Footprint& cells, const Schedule* except) const {
+  return std::ranges::any_of(with_blocks_, [&](const WithBlocks& step) {
+    return overlap(step.writes, cells.hull()) && step->schedule() != except &&
+           meet(parts_.node, step->schedule()->writes(), cells);
+  });
+}
+
+bool Steps::sends(const Footprint& cells) const {
+  return std::ranges::any_of(with_blocks_, [&](const WithBlocks& step) {
+    return overlap(step.reads, cells.hull()) && step->holds_send() &&
+           meet(parts_.node, step->schedule()->reads(), cells);
+  });
 }
 
 bool Steps::needs(const Extent& extent) const {
-  return any_touches(parts_.node, with_blocks_, extent, extent, true);
+  return std::ranges::any_of(with_blocks_, [&](const WithBlocks& step) {
+    return (overlap(step.writes, extent) &&
+            meet(parts_.node, step->schedule()->writes(), extent)) ||
+           (overlap(step.reads, extent) && meet(parts_.node, step->schedule()->reads(), extent));
+  });
 }
 
 bool Steps::sends_early_from(const Extent& addresses) const {

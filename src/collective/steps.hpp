@@ -18,14 +18,12 @@ class Steps {
   /// for lack of memory.
   void add(std::uint64_t context, const std::shared_ptr<const Membership>& team,
            Workspace room = {});
-  /// Gives up the receive area, and throws if another step uses it. `vote` has the step's id and
+  /// Gives up the receive area, which Claims has found free. `vote` has the step's id and
   /// arguments. `schedule` is null for a step that only votes, and otherwise lasts until close().
   Step& open(const VoteHeader& vote, const Schedule* schedule = nullptr);
   // See those of Step.
   void mark_ready(Step& step, Fraction ready, std::uint64_t mark);
   void start(Step& step, Bytes values, std::uint64_t mark, Time now);
-  /// Throws if the send area lies under an open region.
-  void check_send(const Schedule& schedule) const;
   /// For a step that is decided or withdrawn, or once the node has halted.
   void close(Step& step);
   /// The team or plan is gone. Its last step, if that is still open, closes itself.
@@ -70,9 +68,11 @@ class Steps {
   bool has_at_work(Driver driver) const;
   Time deadline() const;
 
-  /// Whether an open step reads or writes any of these addresses.
-  bool uses(const Footprint& footprint) const;
-  /// Likewise, or a released step will read them once it starts.
+  /// Whether an open step writes any of these addresses, but for one of that schedule.
+  bool fills(const Footprint& cells, const Schedule* except) const;
+  /// Whether one that is started or marked ready reads any.
+  bool sends(const Footprint& cells) const;
+  /// Whether an open step reads or writes any, or will once it starts.
   bool needs(const Extent& extent) const;
   /// Whether they are in the send area of a step that is marked ready, and not yet started.
   bool sends_early_from(const Extent& addresses) const;

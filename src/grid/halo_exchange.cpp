@@ -167,15 +167,16 @@ bool HaloExchange::uses(const Extent& addresses) const {
                              [&](Bytes each) { return overlap(extent_of(each), addresses); });
 }
 
-bool HaloExchange::any_margin(ScatteredBlock::Arrays arrays,
-                              const std::function<bool(const Footprint&)>& test) const {
-  const auto in_link = [&](const Link& link) { return link.receive.any_section(arrays, test); };
+bool HaloExchange::any_section(ScatteredBlock HaloLink::*side, ScatteredBlock::Arrays arrays,
+                               const std::function<bool(const Footprint&)>& test) const {
+  const auto in_link = [&](const Link& link) { return (link.*side).any_section(arrays, test); };
   return std::ranges::any_of(local_, in_link) || std::ranges::any_of(remote_, in_link);
 }
 
 bool HaloExchange::fills(const Footprint& footprint) const {
   return uses(footprint.hull()) &&
-         any_margin(arrays_, [&](const Footprint& cells) { return cells.overlaps(footprint); });
+         any_section(&HaloLink::receive, arrays_,
+                     [&](const Footprint& cells) { return cells.overlaps(footprint); });
 }
 
 bool HaloExchange::moves_blocks() const {

@@ -44,9 +44,13 @@ class HaloExchange final : private Region {
   /// For one that is not started, or once the node has halted. It no longer touches the arrays.
   void retire();
 
-  /// Whether `test` holds for any of the cells that a step would fill in `arrays`.
-  bool any_margin(ScatteredBlock::Arrays arrays,
-                  const std::function<bool(const Footprint&)>& test) const;
+  /// Whether `test` holds for any of the cells of `arrays` that a step would send, or receive.
+  bool any_section(ScatteredBlock HaloLink::*side, ScatteredBlock::Arrays arrays,
+                   const std::function<bool(const Footprint&)>& test) const;
+  /// Whether the arrays of its last release have any of these addresses.
+  bool uses(const Extent& addresses) const;
+  /// Whether the margins that it fills in those do.
+  bool fills(const Footprint& footprint) const;
 
   bool is_idle() const { return state_ == State::idle; }
   bool is_started() const { return state_ == State::started; }
@@ -58,8 +62,6 @@ class HaloExchange final : private Region {
   void prepare();
   bool finish();
   bool needs_socket() const { return !remote_.empty(); }
-  bool uses(const Extent& addresses) const;
-  bool fills(const Footprint& footprint) const;
   bool moves_blocks() const;
   std::uint64_t open_regions() const { return opened_ - closed_; }
   /// For one that is retired. True, and closes all, once no neighbour needs its copies.

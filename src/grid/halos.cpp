@@ -6,17 +6,20 @@ namespace landfall {
 
 HaloExchange& Halos::add(std::unique_ptr<HaloExchange> exchange) {
   active_.reserve(all_.size() + 1);  // A release must not fail.
+  claiming_.reserve(all_.size() + 1);
   return *all_.emplace_back(std::move(exchange));
 }
 
 void Halos::release(HaloExchange& exchange, ScatteredBlock::Arrays arrays) {
   exchange.release(arrays);
   active_.push_back(&exchange);
+  if (std::ranges::count(claiming_, &exchange) == 0) claiming_.push_back(&exchange);
 }
 
 void Halos::retire(HaloExchange& exchange) {
   exchange.retire();
   std::erase(active_, &exchange);
+  hand_back(exchange);
 }
 
 void Halos::prepare() {
@@ -36,14 +39,6 @@ void Halos::tend() {
 
 bool Halos::needs_socket() const {
   return std::ranges::any_of(active_, &HaloExchange::needs_socket);
-}
-
-bool Halos::uses(const Extent& addresses) const {
-  return std::ranges::any_of(active_, [&](const auto& each) { return each->uses(addresses); });
-}
-
-bool Halos::fills(const Footprint& footprint) const {
-  return std::ranges::any_of(active_, [&](const auto& each) { return each->fills(footprint); });
 }
 
 bool Halos::moves_blocks() const { return std::ranges::any_of(all_, &HaloExchange::moves_blocks); }

@@ -15,6 +15,8 @@ class Halos {
   /// It is kept until it has retired, and its neighbours have all that it sent.
   HaloExchange& add(std::unique_ptr<HaloExchange> exchange);
   void release(HaloExchange& exchange, ScatteredBlock::Arrays arrays);
+  /// The program has seen the end of its step, and has the margins back.
+  void hand_back(const HaloExchange& exchange) { std::erase(claiming_, &exchange); }
   /// See HaloExchange::retire.
   void retire(HaloExchange& exchange);
 
@@ -28,10 +30,8 @@ class Halos {
 
   bool is_active() const { return !active_.empty(); }
   bool needs_socket() const;
-  /// Whether a released or started halo reads or writes any of these addresses.
-  bool uses(const Extent& addresses) const;
-  /// Whether one of them has yet to write any of these.
-  bool fills(const Footprint& footprint) const;
+  /// Those that are released, and have not been handed back.
+  std::span<const HaloExchange* const> claiming() const { return claiming_; }
   /// Whether a block is on its way that waits for no rank's program.
   bool moves_blocks() const;
   /// A step's region outlasts it, until the next has shown that its blocks have arrived.
@@ -41,6 +41,7 @@ class Halos {
   HaloParts parts_;
   std::vector<std::unique_ptr<HaloExchange>> all_;
   std::vector<HaloExchange*> active_;  ///< Released or started.
+  std::vector<const HaloExchange*> claiming_;
 };
 
 }  // namespace landfall

@@ -38,7 +38,7 @@ StoredBox::StoredBox(const GridBox& box, const GridArray& array, std::string_vie
           : for_each_dimension(storage.margins_after, dimensions, "margins_after");
   order_ = order_of(storage, dimensions);
   if (array.element_bytes == 0) throw Error(Code::invalid_argument, "`element_bytes` is 0");
-  if (storage.layers < 1)
+  if (storage.layers < 0)
     throw Error(Code::invalid_argument, fmt::format("`layers` is {}", storage.layers));
   if (box.cells() == 0) return;
 
@@ -58,7 +58,8 @@ StoredBox::StoredBox(const GridBox& box, const GridArray& array, std::string_vie
                             array.bytes.size() / array.element_bytes, describe(held_.count),
                             storage.layers, storage.layers == 1 ? "" : "s"));
   }
-  if (array.bytes.data() == nullptr) throw Error(Code::invalid_argument, "it is null");
+  if (array.bytes.data() == nullptr && storage.layers != 0)
+    throw Error(Code::invalid_argument, "it is null");
   bytes_ = array.bytes;
 } catch (const Error& error) {
   throw Error(error.code(), fmt::format("{}: {}", name, error.what()));

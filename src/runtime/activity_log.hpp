@@ -47,6 +47,8 @@ class ActivityLog {
     shown_.came_last.add(came_last ? 1 : 0);
     shown_.chances.add(RankActivity::kCertain / members);
   }
+  /// It has no vote, so nobody came last in it. But it shows that the job goes on.
+  void on_halo_step() { shown_.steps.add(); }
 
  private:
   void change(bool is_waiting, Time now) {

@@ -174,6 +174,19 @@ class State {
   std::vector<double> own_;
 };
 
+/// With no other step, until rank 0 sees the file.
+void run_halos_until(const landfall::Job& job, const std::string& file) {
+  std::array<int, 3> ends{};
+  landfall::HaloPlan halo(Decomposition::even(job.world(), {job.size()}),
+                          {landfall::grid_array(ends, {.margins = 1})}, {.widths = 1});
+  // The news moves on by one rank in each step, and has the count of steps that are left.
+  for (; ends[1] != 1; ::usleep(10000)) {
+    halo.run();
+    ends[1] = std::max({ends[0] - 1, ends[1] - 1, 0});
+    if (job.rank() == 0 && ends[1] == 0 && std::filesystem::exists(file)) ends[1] = job.size() + 1;
+  }
+}
+
 /// Removes the mark and what follows it from `step`, and gives the latter.
 std::string split_off(std::string& step, char mark) {
   const std::size_t at = step.find(mark);
@@ -201,6 +214,7 @@ int main(int argc, char** argv) try {
       if (step == "save") state->save(std::stoull(value));
       if (step == "restore") state->restore();
       if (step == "forecast") state->forecast();
+      if (step == "halos_until") run_halos_until(job, value);
       if (step == "sizes") state->say(fmt::format("sizes {}", fmt::join(job.saved_sizes(), " ")));
       if (step == "unfinished") job.mark_unfinished();
       if (step == "wait_for_disk") job.wait_for_disk();

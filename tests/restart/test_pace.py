@@ -96,6 +96,7 @@ class Stalls(LaunchTest):
         options = "--nodes 2 --max-restarts 1 --step-timeout 4s"
         stepping, suspended = (self.launch(options, SAVER, "save_until=go") for _ in range(2))
         outside = self.launch(options, SAVER, "save=1", "leave", "await_file=go")
+        halos = self.launch(options, BIN / "grid_rank", "save=1", "halos_until=go")
         for job in self.started:
             job.await_text("saved")
         os.killpg(suspended.process.pid, signal.SIGSTOP)
@@ -104,7 +105,7 @@ class Stalls(LaunchTest):
         (self.folder / "go").touch()
         for job in self.started:
             job.finish()
-        for job in (stepping, suspended, outside):
+        for job in (stepping, suspended, outside, halos):
             self.assertNotIn("restart", self.succeeds(job))
 
     def test_need_a_restart_and_a_sensible_limit(self):

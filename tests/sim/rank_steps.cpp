@@ -1,3 +1,4 @@
+#include "grid/claims.hpp"
 #include "rank.hpp"
 
 namespace landfall::sim {
@@ -59,7 +60,10 @@ void Rank::open(int call) {
     RankState running = RankState::running;
     queues_.state.compare_exchange_strong(running, RankState::leaving);
   }
-  if (schedule) steps_.check_send(*schedule);
+  if (const Claims claims(steps_, progress_->halos()); schedule) {
+    claims.check_send(*schedule);
+    claims.check_receive(*schedule);
+  }
   steps_.add(vote.id.context, team_of(call));
   Step& step = steps_.open(vote, schedule.get());
   if (!schedule) {

@@ -92,6 +92,61 @@ TEST(Grids, PencilsWaitOnlyForTheirRow) {
   }
 }
 
+TEST(Grids, ATransposeThatOneRankIsRefusedCanBeMadeAgain) {
+  TestJob job;
+  const Indices shape{4, 90, 100};
+  const auto from = Decomposition::even(job.world(), shape, {2, 0, 1});
+  const auto to = Decomposition::even(job.world(), shape, {2, 1, 0});
+  std::vector<float> source(from.box().cells(), 1);
+  std::vector<float> destination(to.box().cells());
+  const auto make = [&](std::span<float> into) {
+    return plan_transpose(from, grid_array(source), to, grid_array(into));
+  };
+  if (job.rank() == 4) {
+    const Buffer<float> small = job.allocate_private<float>(1);
+    EXPECT_TRUE(fails(Code::invalid_argument, "runs past the end of its buffer", [&] {
+      make({small.data(), destination.size()});
+    }));
+  }
+  Plan plan = make(destination);
+  plan.start();
+  plan.wait();
+  EXPECT_THAT(destination, testing::Each(1));
+}
+
+/// Each row plans by itself. Were that the end, a fault would fail the call in one row only.
+TEST(Grids, TheMakingOfATransposeEndsInAStepOfTheWholeTeam) {
+  TestJob job;
+  const auto from = Decomposition::even(job.world(), {2, 6, 6}, {2, 0, 1});
+  const auto to = Decomposition::even(job.world(), {2, 6, 6}, {2, 1, 0});
+  std::vector<float> cells(from.box().cells());
+  const Plan plan = plan_transpose(from, grid_array(cells), to, grid_array(cells));
+  const std::uint64_t last = job.last_step().step;
+  job.world().barrier();
+  EXPECT_EQ(job.last_step().step, last + 1);
+}
+
+/// Over 4 MiB of new pages are reserved in parts, and the job is checked between them.
+TEST(FailedGrids, ACallThatReservesPagesNamesItsStep) {
+  Job job(bootstrap());
+  const auto grid = Decomposition::even(job.world(), {job.size(), 2 << 20}, {0, 1});
+  const Decomposition swapped(job.world(), grid.shape(), grid.boxes()[job.rank() ^ 1]);
+  std::vector<std::uint64_t> cells(2 << 20);
+  const Team team = copy_of_world(job);
+  end_together(job);
+  const auto expect_named = [&](const char* words, const std::function<void()>& call) {
+    EXPECT_TRUE(fails(Code::rank_aborted, words, call));
+    EXPECT_THAT(call, testing::Throws<Error>(testing::Property(&Error::step, 1)));
+  };
+  expect_named("alltoall step 1 failed", [&] { team.alltoall(cells, cells); });
+  expect_named("alltoall step 1 failed", [&] { team.plan_alltoall(cells, cells); });
+  expect_named("alltoall step 1 failed",
+               [&] { team.start(make_exchange(Pattern::alltoall, cells, cells)); });
+  expect_named("allreduce step 1 failed", [&] { team.allreduce(cells, Reduction::sum); });
+  EXPECT_TRUE(fails(Code::rank_aborted, "transpose step",
+                    [&] { plan_transpose(grid, grid_array(cells), swapped, grid_array(cells)); }));
+}
+
 TEST(Grids, AllRanksHearOfAnOverlapOrAnotherShape) {
   TestJob job;
   const int rank = job.rank();

@@ -187,7 +187,8 @@ TEST(Halos, OthersMayShareAnArrayButNotItsMargins) {
 
   along.release();
   across.release();
-  EXPECT_TRUE(fails(Code::invalid_argument, "would fill", [&] { around.run(); }));
+  EXPECT_TRUE(
+      fails(Code::invalid_argument, "would fill overlaps the margins", [&] { around.run(); }));
   EXPECT_TRUE(fails(Code::invalid_argument, "the margins of", [&] { into_margin.release(); }));
   world.scatter(blocks, own, 0);
   along.run();
@@ -195,6 +196,29 @@ TEST(Halos, OthersMayShareAnArrayButNotItsMargins) {
   EXPECT_TRUE(fails(Code::invalid_argument, "would fill", [&] { along.release(); }));
   across.run();
   EXPECT_EQ(cells, (std::array{0, 7, 0, 7, 7, 7, 0, 7, 0}));
+}
+
+TEST(Halos, LargeStepsEndBeforeTheirRankLeaves) {
+  Job job(bootstrap());
+  Line line(job.world(), 200'000);
+  line.fill(1);
+  line.halo.start();
+  job.leave();
+  line.halo.wait();
+  EXPECT_TRUE(line.is_filled(1));
+}
+
+TEST(FailedGrids, AHaloThatCouldNotStartIsNeverDone) {
+  Job job(bootstrap());
+  Line started(job.world(), 10);
+  Line run(job.world(), 10);
+  end_together(job);
+  EXPECT_TRUE(fails(Code::rank_aborted, "halo step 1", [&] { started.halo.start(); }));
+  EXPECT_TRUE(fails(Code::rank_aborted, "halo step 1", [&] { run.halo.run(); }));
+  for (Line* line : {&started, &run}) {
+    EXPECT_TRUE(fails(Code::rank_aborted, "halo step 1", [&] { line->halo.test(); }));
+    EXPECT_TRUE(fails(Code::rank_aborted, "halo step 1", [&] { line->halo.wait(); }));
+  }
 }
 
 TEST(StrandedHalo, ANeighbourThatLeavesEndsTheJob) {

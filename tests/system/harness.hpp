@@ -71,6 +71,12 @@ Team copy_of_world(const Job& job);
 /// Runs a checked alltoall, which shows that the team is usable.
 void expect_working(const Team& team, int step = 0);
 
+/// Aborts the job, but only once every rank has come this far.
+inline void end_together(Job& job) {
+  job.world().barrier();
+  job.abort("on purpose");
+}
+
 /// Whether `call` throws an Error with `code` whose text has `words`.
 testing::AssertionResult fails(Code code, std::string_view words,
                                const std::function<void()>& call);

@@ -255,6 +255,10 @@ TEST_F(Misuse, ByDisagreeingFailsOnAllAndNamesTheArgument) {
   EXPECT_MISMATCH(
       "the type",
       world_.allreduce(b_.data(), 1, is_odd_one_ ? Scalar::i64 : Scalar::f64, Reduction::sum));
+  EXPECT_MISMATCH(
+      "complex on rank",
+      world_.allreduce(b_.data(), is_odd_one_ ? 1 : 2,
+                       is_odd_one_ ? Scalar::complex_f64 : Scalar::f64, Reduction::sum));
   EXPECT_MISMATCH("`values`", world_.allreduce(b_.subspan(0, count), Reduction::sum));
   EXPECT_MISMATCH("`values`", world_.allreduce(large, Reduction::sum));
   EXPECT_MISMATCH("a plan for",
