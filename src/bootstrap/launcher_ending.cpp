@@ -27,12 +27,16 @@ void tell_launcher(const char* kind, Fields arguments) {
 }
 
 Fields ask_launcher(const char* kind, Duration patience) {
-  constexpr Duration kTick = std::chrono::milliseconds(50);
   const auto link = find_link();
+  return link ? ask_on_link(link->socket, pack_request(kind, {}), patience) : Fields();
+}
+
+Fields ask_on_link(int socket, const std::string& request, Duration patience) {
+  constexpr Duration kTick = std::chrono::milliseconds(50);
   std::array<int, 2> ends{};
-  if (!link || ::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) < 0) return {};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) < 0) return {};
   const Fd own(ends[0]);
-  send_patiently(link->socket, pack_request(kind, {}), Fd(ends[1]).get());
+  send_patiently(socket, request, Fd(ends[1]).get());
   Fields answers;
   for (Duration waited{}; waited < patience; waited += kTick) {
     while (wait_readable(own, clock_now() + kTick)) {

@@ -16,6 +16,9 @@ inline constexpr const char* kLineVariable = "LANDFALL_LINE";
 /// Fields: kind, rank, a RunEnd. All ranks of a Job have called leave, and agree on that end. If it
 /// has checkpoints or has stopped, its folder, name and id follow.
 inline constexpr const char* kJobEndsRequest = "job ends";
+/// Fields: kind, rank, a reason. From a writer: the checkpoints in memory may lack their output. A
+/// socket is attached, which the launcher closes.
+inline constexpr const char* kLostOutputRequest = "lost output";
 /// Fields: kind, rank. It casts its last vote, after which the others may leave without it.
 inline constexpr const char* kLastVoteRequest = "last vote";
 /// Fields: kind, rank. A socket is attached, for a packet if the run has a restart left.
@@ -39,6 +42,8 @@ std::string pack_request(const char* kind, Fields arguments);
 void tell_launcher(const char* kind, Fields arguments = {});
 /// The same for a request with a socket. Gives what comes on that within `patience`.
 Fields ask_launcher(const char* kind, Duration patience);
+/// The same for a process that has been given the ranks' socket.
+Fields ask_on_link(int socket, const std::string& request, Duration patience);
 
 /// Whether `landfall run` has given this machine's ranks a signal to end.
 bool launcher_has_told_to_end();

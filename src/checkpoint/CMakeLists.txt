@@ -1,4 +1,5 @@
-add_library(landfall_disk STATIC disk/drain.cpp disk/finished_mark.cpp disk/folder.cpp disk/format.cpp
+add_library(landfall_disk STATIC disk/closed_files.cpp
+                                 disk/drain.cpp disk/finished_mark.cpp disk/folder.cpp disk/format.cpp
                                  disk/owners.cpp disk/posix_storage.cpp disk/reporter.cpp
                                  disk/retention.cpp disk/scribe.cpp disk/tenancy.cpp)
 target_link_libraries(landfall_disk PUBLIC landfall_base PRIVATE PkgConfig::ISAL)
@@ -12,6 +13,7 @@ add_library(landfall_checkpoint OBJECT array_forms.cpp checkpoints.cpp checkpoin
                                        flush_fortran.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
                                        last_flush.cpp parts.cpp registration.cpp reshaping.cpp
                                        stop_requests.cpp writer_line.cpp)
+target_sources(landfall_checkpoint PRIVATE disk_room.cpp own_cache.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
                                                  landfall_grid
                                           PRIVATE PkgConfig::SODIUM)

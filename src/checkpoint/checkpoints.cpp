@@ -131,6 +131,7 @@ void Checkpoints::save(std::uint64_t step, GivenParts given, detail::Language la
       job_.check();
     }
   });
+  if (disk_) disk_->sync_closed_files(outputs_.folders());
   const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(given, output)};
   attempt([&] { holder_.claim(); });
   catch_up();

@@ -59,6 +59,7 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
     line_.emplace(job, WriterLine::Setup{memory.file(), addresses[0], arguments, is_first_on_node_,
                                          disk::patience_of(settings_)});
     if (registration.has_launcher()) line_->add_backup(addresses[1]);
+    if (is_first_on_node_) line_->pass_on_launcher();
   });
   or_give_up([&] {
     if (!is_first_on_node_) line_->connect();
@@ -267,8 +268,19 @@ void DiskCopies::vacate(Area& own, std::uint64_t sequence) {
   }
 }
 
+void DiskCopies::sync_closed_files(const Fields& output_folders) {
+  own_cache_.sync(output_folders, registration_.checkpoint_dir);
+}
+
+void DiskCopies::abort_if_output_is_lost() noexcept {
+  if (!line_->lost_output().empty()) job_.abort(line_->lost_output());
+}
+
 void DiskCopies::store(std::uint64_t sequence, const Offer& checkpoint,
                        const Fields& output_folders) {
+  // Writers finish what they are given. A restart gives up a checkpoint that any launcher lacks,
+  // and cuts its output away, so that one must never reach the disk.
+  job_.world().barrier();
   line_->keep_only(confirmed_);
   if (!loaded_) line_->store(sequence, checkpoint.step, checkpoint.pieces, output_folders);
   stored_step_ = checkpoint.step;
@@ -293,6 +305,7 @@ void DiskCopies::confirm(std::uint64_t sequence) {
 
 std::optional<std::uint64_t> DiskCopies::step_on_disk() {
   const disk::DrainStatus status = line_->status();  // A new writer needs every rank's pieces.
+  abort_if_output_is_lost();
   const auto step = job_.rank() == 0 ? status.step_on_disk : std::nullopt;
   std::array<std::uint64_t, 2> known{step.has_value(), step.value_or(0)};
   job_.world().allreduce(known, Reduction::max);
@@ -314,6 +327,7 @@ bool DiskCopies::wait(std::uint64_t step) {
   for (std::uint64_t tries = 0; tries <= WriterLine::kMostLosses; ++tries) {
     const std::uint64_t losses = line_->losses();
     if (flush(step)) return true;
+    abort_if_output_is_lost();
     if (!on_any_rank(line_->losses() != losses)) return false;
   }
   if (job_.rank() == 0)
@@ -345,7 +359,9 @@ bool DiskCopies::flush(std::uint64_t step) {
 }
 
 void DiskCopies::end(bool is_finished) noexcept {
-  if (!std::exchange(has_ended_, true)) line_->end(is_finished);
+  if (std::exchange(has_ended_, true)) return;
+  line_->end(is_finished);
+  abort_if_output_is_lost();
 }
 
 }  // namespace landfall

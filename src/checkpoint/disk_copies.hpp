@@ -2,6 +2,7 @@
 
 #include "checkpoint/area.hpp"
 #include "checkpoint/holder.hpp"
+#include "checkpoint/own_cache.hpp"
 #include "checkpoint/writer_line.hpp"
 
 namespace landfall {
@@ -33,7 +34,9 @@ class DiskCopies {
   /// Before `own` is changed, which holds this rank's piece of checkpoint `sequence`. If that is
   /// still being written, `own` gets other memory.
   void vacate(Area& own, std::uint64_t sequence);
-  /// Not collective. A barrier must follow.
+  /// Not collective. Before a new piece leaves this rank.
+  void sync_closed_files(const Fields& output_folders);
+  /// Once this rank's launcher has the checkpoint. A barrier must follow.
   void store(std::uint64_t sequence, const Offer& checkpoint, const Fields& output_folders);
   /// Without our launcher, it waits for the disk.
   void confirm(std::uint64_t sequence);
@@ -64,12 +67,14 @@ class DiskCopies {
   [[noreturn]] void give_up(const std::string& reason) const;
   std::string describe_stall(Duration waited) const;
   void send_orders();
+  void abort_if_output_is_lost() noexcept;
 
   Job& job_;
   const Registration& registration_;
   const Holder& holder_;
   Together together_;
   Settings settings_ = settings_from_environment();
+  OwnCache own_cache_{job_, disk::patience_of(settings_)};
   bool is_first_on_node_ = true;
   std::optional<WriterLine> line_;
   bool is_open_ = false;

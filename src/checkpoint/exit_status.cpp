@@ -11,6 +11,7 @@
 #include "bootstrap/launcher_link.hpp"
 #include "checkpoint/disk/finished_mark.hpp"
 #include "checkpoint/flush_output.hpp"
+#include "settings/settings.hpp"
 
 namespace landfall {
 namespace {
@@ -23,7 +24,7 @@ std::atomic<bool> is_past_destructors = false;
 void secure_results() {
   if (const auto loss = flush_output([] {})) throw Error(Code::startup, "the program " + *loss);
   // The script that calls `landfall finish` can sync only its own machine.
-  if (!find_link()) disk::sync_results();
+  if (!find_link()) disk::sync_results(settings_from_environment().checkpoint_dir);
 }
 
 void handle_exit(int status, void* /*argument*/) noexcept try {

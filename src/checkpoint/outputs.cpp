@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <thread>
@@ -10,6 +9,7 @@
 
 #include "base/hash.hpp"
 #include "base/log.hpp"
+#include "checkpoint/disk_room.hpp"
 #include "checkpoint/flush_output.hpp"
 
 namespace landfall {
@@ -47,8 +47,7 @@ std::vector<OpenFile> list_files_of(const std::vector<OutputWriter>& writers) {
 void sync_closed(const Path& path) {
   sync_path(path);
   // Fortran's CLOSE and the destructor of a stream hide that they have failed.
-  struct statvfs disk {};
-  if (::statvfs(path.c_str(), &disk) == 0 && disk.f_blocks != 0 && disk.f_bavail == 0) {
+  if (is_disk_full(path.parent_path())) {
     throw Error(Code::startup,
                 fmt::format("finds the disk of {} full, which may have cut that file short as it "
                             "was closed: {}",

@@ -7,6 +7,7 @@
 
 #include "base/format.hpp"
 #include "base/log.hpp"
+#include "bootstrap/launcher_link.hpp"
 #include "bootstrap/packet.hpp"
 #include "runtime/engine_start.hpp"
 #include "shm/handover.hpp"
@@ -81,6 +82,14 @@ void WriterLine::add_backup(std::uint64_t address) {
   const std::scoped_lock lock(mutex_);
   backup_ = std::make_unique<WriterLine>(job_, Setup{setup_.memory, address, setup_.arguments,
                                                      setup_.is_first, setup_.patience, &listener_});
+}
+
+void WriterLine::pass_on_launcher() {
+  const auto link = find_link();
+  if (!link) return;
+  const auto socket = std::make_shared<const Fd>(
+      checked(::fcntl(link->socket, F_DUPFD_CLOEXEC, 0), "copy a descriptor"));
+  post({disk::kLauncher, 0, {{{disk::kLauncher}, socket}}});
 }
 
 void WriterLine::start_writer(disk::WriterRole role) {
@@ -161,7 +170,7 @@ void WriterLine::handle(Fields message, Fd attached) {
   } else if (kind == disk::kFarewell) {
     is_dismissed_ = true;
   } else if (kind == disk::kStatus) {
-    status_ = {number_at(message, 1), message.at(2) == "1", number_at(message, 3), {}};
+    status_ = {number_at(message, 1), message.at(2) == "1", message.at(6), number_at(message, 3)};
     if (message.at(4) == "1") status_.step_on_disk = number_at(message, 5);
   } else {
     const bool is_latest = number_at(message, 1) == serial_;

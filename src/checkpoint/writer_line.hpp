@@ -40,6 +40,8 @@ class WriterLine {
 
   /// Before anything else. All but questions then go to a backup too.
   void add_backup(std::uint64_t address);
+  /// For the node's first rank, after add_backup().
+  void pass_on_launcher();
   /// For the other ranks, once the node's first has made its line.
   void connect();
   /// exit() then waits like end(). Without our launcher, nobody else would kill a paused writer.
@@ -60,6 +62,8 @@ class WriterLine {
   std::uint64_t view() const { return view_; }
   /// The runs that have claimed the folder, as kOpen was answered.
   const std::vector<std::uint64_t>& claimants() const { return claimants_; }
+  /// As in DrainStatus, when it was last heard.
+  const std::string& lost_output() const { return status_.loss; }
   /// How often a writer was found gone.
   std::uint64_t losses() const { return losses_; }
 

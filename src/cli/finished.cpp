@@ -6,6 +6,7 @@
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/run_end.hpp"
 #include "landfall/error.hpp"
+#include "settings/settings.hpp"
 
 namespace landfall {
 namespace {
@@ -26,7 +27,7 @@ std::vector<disk::Folder> find_jobs(disk::Storage& storage, const std::string& d
 int answer_for_last_program(disk::Storage& storage) {
   const std::optional<Fields> jobs = ask_about_last_program();
   if (!jobs) return 1;
-  disk::sync_results();
+  disk::sync_results(settings_from_environment().checkpoint_dir);
   for (const std::string& job : *jobs) {
     const Fields fields = unpack(job);
     const disk::Folder folder(storage, fields.at(0), fields.at(1));
@@ -60,7 +61,7 @@ int run_finish(const std::string& dir) {
     log_line("{} has stopped before its end", disk::name_job(job.job_name()));
     return kStoppedStatus;
   }
-  disk::sync_results();
+  disk::sync_results(jobs.front().root());
   for (const disk::Folder& job : jobs) {
     mark_finished(job);
     if (!job.is_finished()) return kStoppedStatus;  // An earlier release has recorded a failure.

@@ -145,6 +145,8 @@ bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
       outcome_.programs().note_end(sender, rank, {request[3], request[4]},
                                    parse_count(request[5], 0, UINT64_MAX), end != RunEnd::finished);
     }
+  } else if (is_message(request, kLostOutputRequest, 2)) {
+    outcome_.note_lost_output(request[2]);
   } else if (is_message(request, kLastVoteRequest, 1)) {
     if (!have_halted_.contains(rank)) outcome_.note_last_vote(rank);
   } else if (is_message(request, kMayRestartRequest, 1)) {

@@ -61,6 +61,11 @@ void Outcome::note_job_end(int rank, RunEnd end) {
   was_a_job_cut_short_ |= end == RunEnd::cut_short;
 }
 
+void Outcome::note_lost_output(const std::string& reason) {
+  has_lost_output_ = true;
+  note_error(reason);
+}
+
 void Outcome::note_last_vote(int rank) {
   if (count_jobs(rank) == 1) voting_.insert(rank);
 }

@@ -30,6 +30,8 @@ class Outcome {
   void note_next_program(int rank);
   /// All ranks of its Job have called leave, and agree on `end`.
   void note_job_end(int rank, RunEnd end);
+  /// A restart from memory would pass over the loss.
+  void note_lost_output(const std::string& reason);
   void note_last_vote(int rank);
   /// The rank's job has failed.
   void note_halt(int rank) { voting_.erase(rank); }
@@ -95,6 +97,7 @@ class Outcome {
   bool have_all_left_but(int ranks) const { return std::ssize(have_left_) == ranks_ - ranks; }
   /// Whether a Job has left in good order, but after a signal to end.
   bool was_a_job_cut_short() const { return was_a_job_cut_short_; }
+  bool has_lost_output() const { return has_lost_output_; }
   /// Where the failure seems to have begun, or -1.
   int blamed_node() const { return blamed_node_; }
   /// The node whose lack of memory seems to have made the ranks here give up, or -1.
@@ -177,6 +180,7 @@ class Outcome {
   std::set<int> have_formed_since_asking_;
   std::set<int> have_finalized_since_asking_;
   bool was_a_job_cut_short_ = false;
+  bool has_lost_output_ = false;
   Programs programs_;
   std::map<int, Course> courses_;  ///< By rank.
   PartialJob partial_job_;

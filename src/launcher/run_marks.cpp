@@ -89,8 +89,10 @@ std::uint64_t hash_line(const Launch& launch, const std::string& job) {
 
 bool has_line_finished(const Launch& launch, const Settings& settings) try {
   if (settings.checkpoint_dir.empty()) return false;
-  const std::string repeat =
-      ask_disk(settings.silence, [=] { return describe_repeat(launch, settings); });
+  const std::string repeat = ask_disk(settings.silence, [=] {
+    disk::watch_results();
+    return describe_repeat(launch, settings);
+  });
   if (!repeat.empty()) log_line("{}", repeat);
   return !repeat.empty();
 } catch (const disk::DiskError&) {

@@ -196,7 +196,7 @@ bool Supervisor::awaits_last_output(Time now) {
 bool Supervisor::awaits_sync() try {
   if (settings_.checkpoint_dir.empty() && outcome_.programs().ended_jobs().empty()) return false;
   if (!leftovers_ || !leftovers_->are_gone()) return true;  // A filter may still hold results.
-  if (!sync_) sync_ = begin_aside(disk::sync_results);
+  if (!sync_) sync_ = begin_aside([root = settings_.checkpoint_dir] { disk::sync_results(root); });
   if (!sync_->valid()) return false;
   if (sync_->wait_for(0s) != std::future_status::ready) return true;
   sync_->get();

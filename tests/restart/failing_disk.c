@@ -6,6 +6,9 @@
    lockless                   Locks do nothing.
    unremovable, unrenamable   Removals wait, or renames fail.
    slow_rename                Renames make the folder "renaming", and wait.
+   slow_record                The same, for a checkpoint's record alone.
+   lost_write                 One sync of a file system fails, and removes this file.
+   fatal_store_on_0           A rank is killed as it passes its memory to its launcher.
    slow_start                 A new writer waits, unless it can remove "one_start".
    unlistable                 Listings wait.
    unopenable                 No file can be opened for reading.
@@ -31,6 +34,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -135,6 +139,24 @@ int fsync(int fd) {
   return fails("unsyncable", EIO) ? -1 : (int)syscall(SYS_fsync, fd);
 }
 
+int syncfs(int fd) {
+  if (fails("lost_write", ENOSPC) && unlink("lost_write") == 0) return -1;
+  return (int)syscall(SYS_syncfs, fd);
+}
+
+ssize_t sendmsg(int socket, const struct msghdr* message, int flags) {
+  const struct cmsghdr* attached = CMSG_FIRSTHDR(message);
+  const char* node = getenv("LANDFALL_NODE");
+  struct stat file;
+  if (attached != NULL && attached->cmsg_type == SCM_RIGHTS && node != NULL &&
+      strcmp(node, "0") == 0 && fstat(*(const int*)CMSG_DATA(attached), &file) == 0 &&
+      S_ISREG(file.st_mode) && unlink("fatal_store_on_0") == 0) {
+    usleep(300000); /* The other ranks get as far as they can. */
+    raise(SIGKILL);
+  }
+  return syscall(SYS_sendmsg, socket, message, flags);
+}
+
 struct dirent* readdir(DIR* folder) {
   const int error = errno;
   while (is("unlistable")) usleep(10000);
@@ -150,7 +172,8 @@ struct dirent* readdir(DIR* folder) {
 
 /* With "unrenamable", a rename finds no room, as where a file system copies on write. */
 int rename(const char* from, const char* to) {
-  for (; is("slow_rename"); usleep(10000)) mkdirat(AT_FDCWD, "renaming", 0777);
+  for (; is("slow_rename") || (is("slow_record") && strstr(to, "/record") != NULL); usleep(10000))
+    mkdirat(AT_FDCWD, "renaming", 0777);
   if (is("stuck") && strstr(to, "tmp-checkpoint-000001-000001") != NULL) return fail_with(EPERM);
   if (!is("unrenamable")) return renameat(AT_FDCWD, from, AT_FDCWD, to);
   errno = ENOSPC;

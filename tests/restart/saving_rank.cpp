@@ -325,6 +325,10 @@ void take_disk_step(landfall::Job& job, const State& state, const std::string& a
     while (job.step_on_disk() != std::stoull(value)) ::usleep(2'000);
   } else if (action == "wait_for_disk") {
     state.say(job.wait_for_disk() ? "the disk has it" : "the disk lacks it");
+  } else if (action == "register") {
+    job.register_output(value);
+  } else if (action == "append") {
+    std::ofstream(value, std::ios::app) << "step 1\n";
   } else if (action == "unfinished") {
     job.mark_unfinished();
   } else if (action == "tell_of_waiting") {

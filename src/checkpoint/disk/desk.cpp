@@ -8,6 +8,7 @@
 
 #include "base/log.hpp"
 #include "base/waiting.hpp"
+#include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/packet.hpp"
 #include "checkpoint/disk/writer_link.hpp"
 #include "shm/handover.hpp"
@@ -95,6 +96,8 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
     orders_.is_unshared = true;
   } else if (kind == kProcess) {
     line.process = std::move(attached);
+  } else if (kind == kLauncher) {
+    if (!launcher_) launcher_ = std::move(attached);
   } else if (kind == kPieces) {
     std::shared_ptr<const Fd> file = line.memory;
     if (attached) file = std::make_shared<const Fd>(std::move(attached));
@@ -140,7 +143,7 @@ void Desk::send_status() {
     if (!line.wants_status || line.shown == status_) continue;
     const Fields message =
         fields_of(kStatus, status_.done, status_.has_claim, status_.sealed,
-                  status_.step_on_disk.has_value(), status_.step_on_disk.value_or(0));
+                  status_.step_on_disk.has_value(), status_.step_on_disk.value_or(0), status_.loss);
     if (send_packet(line.socket.get(), pack(message)) == 0) line.shown = status_;
   }
 }
@@ -222,7 +225,15 @@ void Desk::await_sent_orders() {
   while (std::ranges::any_of(lines_, is_unread)) changed_.wait_for(lock, kLookPeriod);
 }
 
+void Desk::tell_of_loss(const std::string& loss) {
+  std::unique_lock lock(mutex_);
+  if (!launcher_ || !status_.loss.empty()) return;
+  lock.unlock();
+  ask_on_link(launcher_.get(), pack_request(kLostOutputRequest, {loss}), Duration::max());
+}
+
 void Desk::show(const DrainStatus& status) {
+  if (!status.loss.empty()) tell_of_loss(status.loss);
   const std::scoped_lock lock(mutex_);
   status_ = status;
   send_status();

@@ -73,8 +73,11 @@ class Desk final : public DrainHost {
   void handle(Line& line, Fields message, Fd attached);
   void store(Line& line, const Fields& message);
   void send_status();
+  /// Returns once the launcher has read it, so that no restart can come first.
+  void tell_of_loss(const std::string& loss);
 
   Fd listener_;
+  Fd launcher_;
   int local_ranks_;
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -1,23 +1,35 @@
 #include "checkpoint/disk/finished_mark.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "base/fd.hpp"
+#include <atomic>
+
+#include "checkpoint/disk/closed_files.hpp"
 
 namespace landfall::disk {
 namespace {
 
 std::string name_line(std::uint64_t line) { return fmt::format("line-{:016x}", line); }
 
+/// It has no lock, since a stalled disk may keep its thread for ever.
+std::atomic<ClosedFiles*> watched_results = nullptr;
+
 }  // namespace
 
-void sync_results() {
-  const Fd here(::open(".", O_RDONLY | O_CLOEXEC));
+void watch_results() {
+  auto files = std::make_unique<ClosedFiles>();
+  files->watch(".");
+  delete watched_results.exchange(files.release());
+}
+
+void sync_results(const Path& root) try {
+  std::unique_ptr<ClosedFiles> files(watched_results.exchange(nullptr));
+  if (!files) files = std::make_unique<ClosedFiles>();
   ::sync();
-  // Unlike sync, this reports errors.
-  if (here) checked(::syncfs(here.get()), "sync the results");
+  files->sync({"."}, root);  // Unlike sync, this reports errors.
+} catch (const std::runtime_error& error) {
+  throw Error(Code::startup, fmt::format("cannot sync the results: {}", error.what()));
 }
 
 bool has_ended_as(const Folder& folder, std::uint64_t id) {

@@ -32,9 +32,10 @@ constexpr std::uint64_t next_target(std::uint64_t target, std::uint64_t confirme
 struct DrainStatus {
   std::uint64_t done = 0;  ///< The newest whose part this node has written, or failed to.
   bool has_claim = false;  ///< It has made or seen the job's claim.
+  std::string loss{};      ///< What LostOutput has said. The run must then end, and not restart.
   // Only node 0's count.
   std::uint64_t sealed = 0;  ///< The newest of this Job's that is on disk.
-  std::optional<std::uint64_t> step_on_disk;
+  std::optional<std::uint64_t> step_on_disk{};
 
   bool operator==(const DrainStatus&) const = default;
 };

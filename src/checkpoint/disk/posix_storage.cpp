@@ -14,6 +14,8 @@
 #include <random>
 #include <thread>
 
+#include "base/scope_exit.hpp"
+
 namespace landfall::disk {
 namespace {
 
@@ -224,12 +226,16 @@ void PosixStorage::sync_folder(const Path& folder) {
   run("sync", folder, [&] { return ::fsync(fd.get()); });
 }
 
-void PosixStorage::sync_file_system(const Path& folder) {
-  run("sync the output in", folder, [&] {
-    const Fd fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (!fd) return errno == ENOENT || errno == EACCES ? 0 : -1;
-    return ::syncfs(fd.get());
-  });
+void PosixStorage::watch_output(const Path& folder) {
+  ++activity_;
+  closed_files_.watch(folder);
+  ++activity_;
+}
+
+void PosixStorage::sync_output(const std::set<Path>& folders, const Path& root) {
+  ++activity_;
+  const ScopeExit ends([&] { ++activity_; });
+  closed_files_.sync(folders, root);
 }
 
 void PosixStorage::rename(const Path& from, const Path& to) {

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "base/fd.hpp"
-#include "checkpoint/disk/storage.hpp"
+#include "checkpoint/disk/closed_files.hpp"
 
 namespace landfall::disk {
 
@@ -19,13 +19,16 @@ class PosixStorage final : public Storage {
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;
   void sync_folder(const Path& folder) override;
-  void sync_file_system(const Path& folder) override;
+  void sync_output(const std::set<Path>& folders, const Path& root) override;
   void rename(const Path& from, const Path& to) override;
   bool remove_entry(const Path& path) override;
   void lock(const Path& file) override;
   bool is_locked(const Path& file) override;
   bool is_locked_by_writer(const Path& file) override;
   void sleep(Duration time) override;
+
+  /// As ClosedFiles::watch.
+  void watch_output(const Path& folder);
 
   /// Grows as each system call begins and ends, so a stalled disk shows as one odd value. Any
   /// thread may ask.
@@ -50,6 +53,7 @@ class PosixStorage final : public Storage {
   std::optional<dev_t> listed_device_;
   bool is_fuse_ = false;  ///< Of that device.
   Fd locked_;
+  ClosedFiles closed_files_{[this] { activity_ += 2; }};
   std::unique_ptr<Buffers> buffers_;
 };
 

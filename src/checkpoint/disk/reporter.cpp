@@ -17,6 +17,12 @@ bool Reporter::guarded(const std::string& failure, const std::function<void()>& 
       host_.show(status_);
     }
     if (is_new(error.number)) host_.say(failure + ": " + error.what());
+  } catch (const LostOutput& loss) {
+    is_refused_ = true;
+    status_.done = UINT64_MAX;
+    status_.loss = loss.what();
+    host_.say(status_.loss + ". The run ends, and can go on from its last checkpoint on disk");
+    host_.show(status_);
   } catch (const Refusal& refusal) {
     is_refused_ = true;
     status_.done = UINT64_MAX;

@@ -37,6 +37,12 @@ void Retention::note_restored(const Key& key, std::uint64_t step) {
   host_.show(status_);
 }
 
+void Retention::give_up_after(const Key& key) {
+  if (!tenancy_.is_held()) return;
+  reporter_.guarded("an incomplete checkpoint stays on disk",
+                    [&] { scribe_.discard_after(key, damaged_); });
+}
+
 void Retention::count_restored() {
   if (!restored_) return;
   const std::pair restored = *restored_;

@@ -23,6 +23,8 @@ class Retention {
   /// A restore has passed over this one. It stays until its room is needed.
   void note_damaged(const Key& key);
   void note_restored(const Key& key, std::uint64_t step);
+  /// A restore goes back to that one, or with Key{} to the start.
+  void give_up_after(const Key& key);
   void mark_whole(const Key& key, std::uint64_t step);
   void count(const Key& key, std::uint64_t step);
   /// At the end, frees the room that the owner of `part` has taken, or that node 0 should have

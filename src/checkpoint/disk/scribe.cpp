@@ -115,9 +115,9 @@ bool Scribe::write_part(const Snapshot& snapshot, int part,
                         const std::function<bool()>& is_wanted) {
   tenancy_.check();
   const Path home = folder_.path_of(tenancy_.key_of(snapshot.sequence));
-  storage_.make_folder(home);
   // No restart would write those files again. The ranks have synced the ones that are registered.
-  for (const Path& folder : snapshot.output_folders) storage_.sync_file_system(folder);
+  storage_.sync_output(snapshot.output_folders, folder_.root());
+  storage_.make_folder(home);
   return write_file(home / name_part(part), [&](Storage::Output& output) {
     output.append(encode(describe_part(tenancy_.claim(), snapshot, part)));
     for (const auto& [rank, source] : snapshot.parts.at(part)) {
@@ -237,6 +237,29 @@ bool Scribe::is_passed_over(const Key& key) const {
   return exists(folder_.path_of(key) / kPassedOverFile);
 }
 
+void Scribe::discard_after(const Key& restored, const std::set<Key>& damaged) {
+  bool has_any = false;
+  for (const Key& key : folder_.checkpoints()) {
+    if (key <= restored || key >= tenancy_.first_key() || damaged.contains(key)) continue;
+    tenancy_.check();
+    try {
+      discard(folder_.path_of(key));
+    } catch (const DiskError& error) {
+      // A late node has made it again, and the other parts are gone.
+      if (error.number != ENOTEMPTY) throw;
+    }
+    has_any = true;
+  }
+  if (has_any) storage_.sync_folder(folder_.path());
+}
+
+void Scribe::discard(const Path& path) try {
+  // One that is half removed must not look damaged.
+  storage_.rename(path, folder_.path() / (std::string(kScratchPrefix) += path.filename()));
+} catch (const DiskError& error) {
+  if (error.number != ENOENT) throw;
+}
+
 bool Scribe::is_overtaken(std::uint64_t sequence, std::uint64_t next) const {
   const Path home = folder_.path_of(tenancy_.key_of(sequence));
   // In this order, since a node that writes both begins with the older.
@@ -332,10 +355,9 @@ Scribe::Leftovers Scribe::remove_before(const Key& sealed, const Key& unsealed,
   tenancy_.check();  // After the listing, so that the names are not a later job's.
   for (const Path& path : unwanted) {
     try {
-      // One that is half removed must not look damaged.
-      storage_.rename(path, folder_.path() / (std::string(kScratchPrefix) += path.filename()));
+      discard(path);
     } catch (const DiskError& error) {
-      if (error.number != ENOENT) leftovers.emplace(path, error);
+      leftovers.emplace(path, error);
     }
   }
   if (!unwanted.empty()) sweep(leftovers);

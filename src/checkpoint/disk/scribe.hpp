@@ -70,6 +70,10 @@ class Scribe {
   void mark_passed_over(const Key& key);
   bool is_passed_over(const Key& key) const;
 
+  /// Of the earlier claims' checkpoints. A paused writer could yet finish one, whose output the
+  /// restore is about to cut. Their room is freed by remove_before().
+  void discard_after(const Key& restored, const std::set<Key>& damaged);
+
   using Leftovers = std::map<Path, DiskError>;
   /// Removes the checkpoints before `sealed`, those without a record before `unsealed`, and
   /// `damaged`. Gives those that must stay, which hold up no other.
@@ -78,6 +82,8 @@ class Scribe {
  private:
   /// `names` is the listing of its folder, which may come from a cache.
   bool exists(const Path& file, const std::vector<std::string>& names = {}) const;
+  /// Renames it for sweep().
+  void discard(const Path& path);
   /// Removes what has been renamed for that.
   void sweep(Leftovers& leftovers);
   /// The file gets its name only once all of it is synced. `fill` may give up by returning false.

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -29,6 +30,12 @@ struct DiskError : std::runtime_error {
 
 /// This job must not use the folder.
 struct Refusal : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// A file system has lost a write that may have been the program's. Another sync would succeed
+/// without the data, so no later checkpoint may count.
+struct LostOutput : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
@@ -73,8 +80,8 @@ class Storage {
   /// It may exist. Its parent must.
   virtual void make_folder(const Path& folder) = 0;
   virtual void sync_folder(const Path& folder) = 0;
-  /// All of it, if there is such a folder.
-  virtual void sync_file_system(const Path& folder) = 0;
+  /// As ClosedFiles::sync.
+  virtual void sync_output(const std::set<Path>& folders, const Path& root) = 0;
   /// Within one folder. It replaces a file, but no folder that holds anything.
   virtual void rename(const Path& from, const Path& to) = 0;
   /// A file, link or empty folder, which need not exist. False for a folder that holds anything.

@@ -125,6 +125,7 @@ class Writer {
 
   void work() {
     std::ignore = ::nice(kNiceness);  // On Linux, only for this thread.
+    for (const Path& each : {Path("."), folder_.root().parent_path()}) storage_.watch_output(each);
     std::optional<Duration> pause;
     std::optional<std::uint64_t> closed_at;
     std::uint64_t confirmed = 0;
@@ -217,6 +218,7 @@ class Writer {
     if (key != read_key_) read_record_ = folder_.record_of(key);
     read_key_ = key;
     if (kind == kRestored) {
+      drain_.retention().give_up_after(key);
       drain_.retention().note_restored(key, read_record_.step);
       return {};
     }
@@ -275,6 +277,7 @@ class Writer {
     const bool follows_a_job = tenancy_.key_of(0).claim > 1;
     if (!newest && damaged == 0 && limit == kAfterAll && follows_a_job)
       log_line("no checkpoint of this job has reached {}", folder_.root().string());
+    if (!newest && damaged == 0 && limit == kAfterAll) drain_.retention().give_up_after({});
     if (!newest) return fields_of(damaged);
     if (limit == kAfterAll && tenancy_.claim().launch == 0 &&
         folder_.claim_has(tenancy_.key_of(0).claim - 1, kEndedFile)) {

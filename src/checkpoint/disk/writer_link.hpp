@@ -50,6 +50,9 @@ inline constexpr const char* kHello = "hello";
 inline constexpr const char* kCaughtUp = "caught up";
 /// None. Its pidfd is attached, since a forked child may keep the socket open.
 inline constexpr const char* kProcess = "process";
+/// None. The socket of `landfall run` is attached. A writer may outlive its ranks, and still have
+/// to tell of lost output.
+inline constexpr const char* kLauncher = "launcher";
 /// Node, rank, offset, bytes and checksum of each. They lie in the attached file, or else in the
 /// rank's memory file.
 inline constexpr const char* kPieces = "pieces";
@@ -88,7 +91,7 @@ inline constexpr const char* kIsOnDisk = "is on disk";
 
 // From the writer.
 
-/// Done, whether it has the claim, sealed, whether any is on disk, and its step.
+/// Done, whether it has the claim, sealed, whether any is on disk, its step, and the loss.
 inline constexpr const char* kStatus = "status";
 /// None. Tells a rank that waits that the disk still answers. It also follows each kOrders, and
 /// kHello with the listening socket attached.

@@ -383,6 +383,8 @@ class Restarter {
     }
     if (const int late = attempt_->line.late_place(); late >= 0) supervisor.outcome().blame(late);
     if (outcome.failed()) agreement_.note_failure(outcome.cause());
+    if (outcome.has_lost_output() && !agreement_.status().interrupted)
+      agreement_.note_interrupt(outcome.cause());
     agreement_.note_progress(progress_of(attempt_->launch, outcome));
     if (!supervisor.is_over()) return;
 
