@@ -2,7 +2,7 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -10,6 +10,7 @@
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
+#include "bootstrap/launcher_link.hpp"
 
 // How ranks hand their checkpoints to the launcher, and get them back. A checkpoint stays where a
 // rank wrote it, in a memory file. The launcher holds that file open, and so it outlives the rank.
@@ -68,9 +69,9 @@ inline constexpr const char* kClaimRequest = "claim";
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";
-/// Fields: kind, rank, job, sequence, step, an InputMark, and 1 if it
-/// is a copy of what kFetchRequest gave, or else 0. The pieces since the last one are all that the
-/// rank holds. A socket is attached, for kHeldAnswer.
+/// Fields: kind, rank, job, sequence, step, an InputMark, 1 if it is a copy of what kFetchRequest
+/// gave or else 0, and how many pieces have come since the last one. Those are all that the rank
+/// holds. A socket is attached, for kHeldAnswer.
 inline constexpr const char* kStoredRequest = "stored";
 /// Fields: kind, rank, job, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.
@@ -96,14 +97,22 @@ inline constexpr const char* kRefusalAnswer = "refusal";
 /// each with their file attached.
 inline constexpr const char* kCheckpointAnswer = "checkpoint";
 
-/// Packs the pieces of each file together, and calls `send` with them and the file's descriptor.
-inline void pack_by_file(const std::vector<HeldPiece>& pieces,
-                         const std::function<void(const std::string&, int)>& send) {
-  std::map<int, std::string> packed;
+/// One packet's pieces, which all lie in one file.
+struct PackedPieces {
+  std::string bytes;
+  std::shared_ptr<const Fd> file;
+};
+
+inline std::deque<PackedPieces> pack_by_file(const std::vector<HeldPiece>& pieces) {
+  std::deque<PackedPieces> packets;
+  std::map<int, PackedPieces*> last_of_file;
   for (const auto& [piece, file] : pieces) {
-    packed[file->get()].append(reinterpret_cast<const char*>(&piece), sizeof piece);
+    PackedPieces*& last = last_of_file[file->get()];
+    if (last == nullptr || last->bytes.size() > kLargestRequest / 2)
+      last = &packets.emplace_back(PackedPieces{"", file});
+    last->bytes.append(reinterpret_cast<const char*>(&piece), sizeof piece);
   }
-  for (const auto& [file, bytes] : packed) send(bytes, file);
+  return packets;
 }
 
 inline void unpack_pieces(std::string_view packed, const std::shared_ptr<const Fd>& file,

@@ -24,6 +24,11 @@ class Area {
     size_ = bytes;
   }
 
+  /// Frees it if it is much larger than `bytes`, as when state has moved to another rank.
+  void shed(std::uint64_t bytes) {
+    if (bytes < capacity_ - capacity_ / 8) free();
+  }
+
   void free() {
     if (capacity_ != 0) memory_->release(offset_);
     size_ = capacity_ = 0;

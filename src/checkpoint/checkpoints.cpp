@@ -49,6 +49,12 @@ void require_any_size(const GivenParts& given, const SavedOutput& output,
               "only rank 0 register files, or waive them, or leave out --min-nodes");
 }
 
+std::uint64_t count_bytes(const std::vector<CheckpointPiece>& pieces) {
+  std::uint64_t bytes = 0;
+  for (const CheckpointPiece& piece : pieces) bytes += piece.bytes;
+  return bytes;
+}
+
 }  // namespace
 
 Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registration,
@@ -139,8 +145,10 @@ void Checkpoints::save(std::uint64_t step, GivenParts given, detail::Language la
   if (agree_on_names(list_signatures(given, true), step,
                      !room.is_laid_out || room.own.bytes().size() != own.bytes)) {
     room.is_laid_out = false;
-    attempt([&] { room.own.resize(own.bytes); });
     room.theirs = announce(own, keepers_, wards_);
+    room.own.shed(own.bytes);
+    room.kept.shed(count_bytes(room.theirs));
+    attempt([&] { room.own.resize(own.bytes); });
     // Too little memory for the second checkpoint should show now, not hours later.
     make_room(step, own.bytes, room.theirs, !confirmed_);
     room.is_laid_out = true;
@@ -192,8 +200,7 @@ std::vector<CheckpointPiece> Checkpoints::announce(const CheckpointPiece& piece,
 
 void Checkpoints::make_room(std::uint64_t step, std::uint64_t own_bytes,
                             const std::vector<CheckpointPiece>& theirs, bool fills_both_rooms) {
-  std::uint64_t kept_bytes = 0;
-  for (const CheckpointPiece& piece : theirs) kept_bytes += piece.bytes;
+  const std::uint64_t kept_bytes = count_bytes(theirs);
   attempt([&] {
     spare().kept.resize(kept_bytes);
     if (!fills_both_rooms) return;

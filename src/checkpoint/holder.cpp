@@ -154,10 +154,11 @@ void Holder::note_folder(std::uint64_t view) const {
 
 void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) const {
   if (!holds_) return;
-  pack_by_file(checkpoint.pieces,
-               [&](const std::string& packed, int file) { tell(kPiecesRequest, {packed}, file); });
-  ask(kStoredRequest, fields_of(registration_.id, progress.sequence, checkpoint.step,
-                                progress.input[0], progress.input[1], checkpoint.is_base));
+  for (const auto& [bytes, file] : pack_by_file(checkpoint.pieces))
+    tell(kPiecesRequest, {bytes}, file->get());
+  ask(kStoredRequest,
+      fields_of(registration_.id, progress.sequence, checkpoint.step, progress.input[0],
+                progress.input[1], checkpoint.is_base, checkpoint.pieces.size()));
 }
 
 void Holder::confirm(const AttemptProgress& progress, std::uint64_t step) const {
@@ -185,6 +186,8 @@ std::optional<Offer> Holder::fetch() {
   Offer offer{number_at(answer, 1), {}, true, static_cast<int>(number_at(answer, 3))};
   while (offer.pieces.size() < number_at(answer, 2)) {
     Packet packet = receive(answers);
+    // It must not pass for a damaged piece, in whose place an older checkpoint would be taken.
+    if (!packet.attached) give_up("it cannot get the files of its checkpoint" + limit_hint(EMFILE));
     unpack_pieces(packet.bytes, std::make_shared<const Fd>(std::move(packet.attached)),
                   offer.pieces);
   }

@@ -19,7 +19,7 @@ add_library(landfall_launcher STATIC
   rendezvous/detours.cpp rendezvous/switchboard.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp
   restart/attempt_line.cpp restart/checkpoint_service.cpp restart/folder_keeper.cpp
-  restart/echo_sockets.cpp restart/mesh.cpp restart/restarter.cpp
+  restart/echo_sockets.cpp restart/mesh.cpp restart/piece_sender.cpp restart/restarter.cpp
   restart/data_probe.cpp restart/fence.cpp restart/handover.cpp restart/standard_input.cpp
   restart/kept_note.cpp restart/legacy.cpp restart/mesh_directory.cpp restart/notices.cpp)
 target_include_directories(landfall_launcher SYSTEM PRIVATE ${ASIO_INCLUDE_DIR})

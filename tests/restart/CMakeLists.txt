@@ -2,8 +2,10 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_package(rapidcheck REQUIRED)
 
 add_executable(restart_unit_tests keepers_test.cpp pointer_free_test.cpp saveable_test.cpp
-                                  ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp)
-target_link_libraries(restart_unit_tests PRIVATE landfall_base GTest::gmock_main rapidcheck)
+                                  piece_sender_test.cpp
+                                  ${PROJECT_SOURCE_DIR}/src/checkpoint/keepers.cpp
+                                  ${PROJECT_SOURCE_DIR}/src/launcher/restart/piece_sender.cpp)
+target_link_libraries(restart_unit_tests PRIVATE landfall_bootstrap GTest::gmock_main rapidcheck)
 gtest_discover_tests(restart_unit_tests TEST_PREFIX restart. DISCOVERY_MODE PRE_TEST
                      PROPERTIES TIMEOUT 60)
 
@@ -132,6 +134,15 @@ add_executable(partial_rank partial_rank.cpp)
 target_link_libraries(partial_rank PRIVATE landfall)
 add_executable(changing_rank changing_rank.cpp)
 target_link_libraries(changing_rank PRIVATE landfall)
+add_library(few_threads MODULE few_threads.c)
+target_compile_definitions(few_threads PRIVATE _GNU_SOURCE)
+set_target_properties(few_threads PROPERTIES C_VISIBILITY_PRESET default
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+foreach(class Descriptors Threads Memory)
+  add_restart_tests(limits ${class})
+  set_tests_properties(restart.limits.${class} PROPERTIES LABELS no-sanitizer)
+endforeach()
+set_property(TEST restart.limits.Descriptors PROPERTY PROCESSORS 4)
 add_restart_tests(unheld Restarts FullDisks Growth)
 set_tests_properties(restart.unheld.FullDisks PROPERTIES LABELS no-sanitizer)
 add_library(dying_command MODULE dying_command.c)

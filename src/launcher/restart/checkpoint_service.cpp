@@ -6,10 +6,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/clock.hpp"
 #include "base/limit_hint.hpp"
 #include "bootstrap/packet.hpp"
+#include "checkpoint/aside.hpp"
 #include "launcher/rendezvous/rendezvous.hpp"
 
 namespace landfall {
@@ -53,8 +55,9 @@ void spread(std::vector<Item> items, std::list<std::future<void>>& futures, Work
     shares[index % shares.size()].push_back(std::move(items[index]));
   }
   for (std::vector<Item>& share : shares) {
-    futures.push_back(std::async(std::launch::async, [work, mine = std::move(share)]() mutable {
-      for (const Item& item : std::exchange(mine, {})) work(item);
+    const auto mine = std::make_shared<std::vector<Item>>(std::move(share));
+    futures.push_back(begin_aside([work, mine] {
+      for (const Item& item : std::exchange(*mine, {})) work(item);
     }));
   }
 }
@@ -84,6 +87,7 @@ void CheckpointService::begin_attempt(const AttemptPlan& plan, const Launch& lau
 void CheckpointService::end_attempt() {
   arriving_.clear();
   awaiting_room_.clear();
+  sender_ = {};
   discard(ledger_.end_attempt());
   in_use_.clear();
   next_look_ = kNever;
@@ -132,10 +136,11 @@ void CheckpointService::watch_files(const CheckpointId& origin) {
 }
 
 Time CheckpointService::deadline() const {
-  return awaiting_room_.empty() ? next_look_ : clock_now() + kFreeingPoll;
+  return awaiting_room_.empty() && sender_.is_done() ? next_look_ : clock_now() + kFreeingPoll;
 }
 
 void CheckpointService::advance(Time now) {
+  sender_.advance(now);
   if (is_making_room_ && !is_freeing()) {
     is_making_room_ = false;
     for (const auto& [rank, socket] : std::exchange(awaiting_room_, {}))
@@ -158,7 +163,7 @@ void CheckpointService::discard(std::vector<Deposit> deposits) {
       if (file.use_count() == 1) last.push_back(std::move(file));
     }
   }
-  is_freeing();  // Joins the threads that are done, whose stacks would pile up.
+  is_freeing();  // Forgets the work that is done, which would pile up.
   spread(std::move(last), freeing_, [](const std::shared_ptr<const Fd>&) {});
 }
 
@@ -191,8 +196,7 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     answer(rank, fields_of(sender == started_[rank]), attached);
   } else if (is_message(request, kClaimRequest, 7)) {
     require_attached();
-    answer(rank, attempt_.ownership.claim(number_at(request, 2), owner_in(request), last),
-           attached);
+    answer(rank, claim(request), attached);
   } else if (is_message(request, kNewestRequest, 1)) {
     require_attached();
     // A checkpoint asks this before it takes memory.
@@ -215,7 +219,9 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     }
   } else if (is_message(request, kPiecesRequest, 2)) {
     unpack_pieces(request[2], share(std::move(attached)), arriving_[rank]);
-  } else if (is_message(request, kStoredRequest, 7)) {
+  } else if (is_message(request, kStoredRequest, 8)) {
+    if (arriving_[rank].size() != number_at(request, 8))
+      throw Error(Code::startup, "some pieces of its checkpoint have not arrived");
     if (!std::ranges::all_of(arriving_[rank],
                              [](const HeldPiece& held) { return held.file != nullptr; })) {
       attached = Fd();
@@ -224,15 +230,7 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     store(rank, request);
     answer(rank, {kHeldAnswer}, attached);
   } else if (is_message(request, kConfirmedRequest, 3)) {
-    const CheckpointId id{attempt_.plan.ballot, number_at(request, 3), number_at(request, 2)};
-    discard(ledger_.confirm(id));
-    // A restore leaves some pieces where they lie, beside others that are now needless.
-    if (const auto earlier = std::exchange(attempt_.files_of_base, {}); !earlier.empty()) {
-      trim_if([&](const File& file) { return earlier.contains(file); });
-      is_making_room_ = true;
-    }
-    attempt_.ownership.note_confirmation();
-    attempt_.refusal.clear();
+    confirm(request);
   } else if (is_message(request, kUnheldRequest, 5)) {
     note_unheld_(attempt_.ownership.describe_unheld(attempt_.plan.ballot, request[2],
                                                     number_at(request, 3)));
@@ -244,7 +242,7 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     attempt_.has_been_asked_for_base = true;
     // A Job of only some ranks has no number here, and goes by its name.
     attempt_.jobs_with_checkpoints.insert(request[request[2].empty() ? 3 : 2]);
-    answer_fetch(rank, request, attached);
+    answer_fetch(rank, request, std::move(attached));
   } else {
     return false;
   }
@@ -265,6 +263,29 @@ void CheckpointService::answer_newest(int rank, const Fd& socket) {
   attempt_.asked_to_move |= attempt_.wants_to_move;
 }
 
+Fields CheckpointService::claim(const Fields& request) {
+  if (attempt_.needed_descriptors == 0) attempt_.needed_descriptors = count_descriptors();
+  // A refusal in a later attempt would lose the checkpoint that it is meant to keep.
+  if (!attempt_.plan.base.exists() && attempt_.needed_descriptors > attempt_.most_descriptors) {
+    return {kRefusalAnswer,
+            fmt::format("could not be restarted, since its launcher would need {} descriptors{}, "
+                        "or leave out --max-restarts",
+                        attempt_.needed_descriptors, limit_hint(EMFILE))};
+  }
+  return attempt_.ownership.claim(number_at(request, 2), owner_in(request), ledger_.stored());
+}
+
+/// It then has each old rank's file and each new one's.
+std::uint64_t CheckpointService::count_descriptors() const {
+  constexpr int kPassing = 4;
+  std::error_code ignored;
+  const auto open =
+      std::distance(std::filesystem::directory_iterator("/proc/self/fd", ignored), {});
+  const auto held =
+      std::ranges::count_if(files_, [](const auto& each) { return !each.second.expired(); });
+  return std::max<std::int64_t>(open - held, 0) + 2 * attempt_.launch->own_ranks() + kPassing;
+}
+
 void CheckpointService::store(int rank, const Fields& request) {
   const CheckpointId id{attempt_.plan.ballot, number_at(request, 3), number_at(request, 2)};
   Deposit deposit = std::exchange(arriving_[rank], {});
@@ -280,6 +301,18 @@ void CheckpointService::store(int rank, const Fields& request) {
   note_input(request, 5);
   attempt_.jobs_with_checkpoints.insert(request[2]);
   attempt_.newest = std::max(attempt_.newest, id.sequence);
+}
+
+void CheckpointService::confirm(const Fields& request) {
+  const CheckpointId id{attempt_.plan.ballot, number_at(request, 3), number_at(request, 2)};
+  discard(ledger_.confirm(id));
+  // A restore leaves some pieces where they lie, beside others that are now needless.
+  if (const auto earlier = std::exchange(attempt_.files_of_base, {}); !earlier.empty()) {
+    trim_if([&](const File& file) { return earlier.contains(file); });
+    is_making_room_ = true;
+  }
+  attempt_.ownership.note_confirmation();
+  attempt_.refusal.clear();
 }
 
 void CheckpointService::note_input(const Fields& request, std::size_t at) {
@@ -303,7 +336,7 @@ void CheckpointService::answer(int rank, const Fields& fields, const Fd& socket)
   send_packet(socket.get(), pack(fields));
 }
 
-void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& socket) {
+void CheckpointService::answer_fetch(int rank, const Fields& request, Fd socket) {
   const auto job = request[2].empty() ? std::nullopt : std::optional(number_at(request, 2));
   const Fields verdict = attempt_.ownership.judge(job, owner_in(request), ledger_.stored());
   if (verdict[0] != kCheckpointAnswer) return answer(rank, verdict, socket);
@@ -316,8 +349,7 @@ void CheckpointService::answer_fetch(int rank, const Fields& request, const Fd& 
   const Checkpoint& base = attempt_.plan.base;
   const int ranks = whole_.layout.first_rank(whole_.layout.nodes() - base.shortfall);
   answer(rank, fields_of(kCheckpointAnswer, base.step, mine.size(), ranks), socket);
-  pack_by_file(
-      mine, [&](const std::string& packed, int file) { send_packet(socket.get(), packed, file); });
+  sender_.send(std::move(socket), mine, clock_now());
 }
 
 }  // namespace landfall

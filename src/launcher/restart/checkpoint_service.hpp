@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <future>
@@ -8,12 +9,14 @@
 #include <set>
 #include <stdexcept>
 
+#include "base/mapping.hpp"
 #include "base/time.hpp"
 #include "bootstrap/fields.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/restart/folder_keeper.hpp"
 #include "launcher/restart/ledger.hpp"
 #include "launcher/restart/ownership.hpp"
+#include "launcher/restart/piece_sender.hpp"
 #include "launcher/restart/standard_input.hpp"
 
 namespace landfall {
@@ -81,13 +84,18 @@ class CheckpointService {
   void trim_if(const std::function<bool(const File&)>& is_unused);
   void watch_files(const CheckpointId& origin);
   void answer_newest(int rank, const Fd& socket);
+  /// Gives the answer to a kClaimRequest.
+  Fields claim(const Fields& request);
+  /// How many descriptors the launcher will have open in a restart.
+  std::uint64_t count_descriptors() const;
   void store(int rank, const Fields& request);
+  void confirm(const Fields& request);
   /// `at` is the request's InputMark.
   void note_input(const Fields& request, std::size_t at);
   std::shared_ptr<const Fd> share(Fd file);
   /// Remembers the first refusal.
   void answer(int rank, const Fields& fields, const Fd& socket);
-  void answer_fetch(int rank, const Fields& request, const Fd& socket);
+  void answer_fetch(int rank, const Fields& request, Fd socket);
 
   /// What each attempt begins anew.
   struct Attempt {
@@ -105,6 +113,8 @@ class CheckpointService {
     bool asked_to_move = false;
     bool have_stopped_to_move = false;
     Files files_of_base{};
+    std::uint64_t most_descriptors = soft_limit(RLIMIT_NOFILE);
+    std::uint64_t needed_descriptors = 0;  ///< From the first claim on.
   };
 
   const Launch& whole_;  ///< With all nodes.
@@ -119,6 +129,7 @@ class CheckpointService {
   std::map<int, pid_t> started_;     ///< By rank.
   std::map<int, Deposit> arriving_;  ///< By rank.
   std::map<ino_t, std::weak_ptr<const Fd>> files_;
+  PieceSender sender_;
   Files in_use_;  ///< Of a finished Job.
   bool is_making_room_ = false;
   std::vector<std::pair<int, Fd>> awaiting_room_;  ///< Ranks, and the sockets for their answers.

@@ -46,11 +46,13 @@ void keep_renewing(const FolderKeeper::Use& use, const std::weak_ptr<const void>
 
 }  // namespace
 
-void FolderKeeper::keep() {
+void FolderKeeper::keep() try {
   if (!next_) return;
-  kept_ = std::move(next_);
   // It is never joined, since a stalled disk must not hold up the launcher.
-  std::thread(keep_renewing, *kept_, std::weak_ptr<const void>(kept_)).detach();
+  std::thread(keep_renewing, *next_, std::weak_ptr<const void>(next_)).detach();
+  kept_ = std::move(next_);
+} catch (const std::system_error&) {
+  // The ending ranks may have all the user's threads. The next call tries again.
 }
 
 }  // namespace landfall
