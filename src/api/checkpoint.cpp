@@ -170,9 +170,6 @@ std::optional<std::uint64_t> Job::restore_bytes(std::span<const std::span<std::b
     check_unclaimed(*session_, given, Operation::restore);
     return prepare(*this, world, Operation::restore).restore(std::move(given));
   });
-  keep_output(*this, *session_, "", [&] {
-    session_->outputs->rewind(step, step ? session_->checkpoints->restored_output() : Fields());
-  });
   if (step) session_->show_checkpoint(*step);
   return step;
 }

@@ -22,6 +22,13 @@ fs::path resolve(std::string_view call, std::string_view path, bool must_exist) 
   fs::path whole = fs::absolute(path, error);
   if (!error) whole = must_exist ? fs::canonical(whole, error) : fs::weakly_canonical(whole, error);
   if (error) reject(call, fmt::format("cannot find {}: {}", path, error.message()));
+  // What a link points to may not have been made yet.
+  for (fs::path link = whole; link.has_relative_path(); link = link.parent_path()) {
+    if (!fs::is_symlink(link, error)) continue;
+    const fs::path target = link.parent_path() / fs::read_symlink(link);
+    return resolve(
+        call, (link == whole ? target : target / whole.lexically_relative(link)).native(), false);
+  }
   return whole.has_filename() ? whole : whole.parent_path();
 }
 
@@ -39,7 +46,11 @@ void add(Job& job, Session& session, const fs::path& path, std::optional<OutputW
   job.check();
   if (std::error_code missing; fs::is_directory(path, missing))
     reject("register_output", path.native() + " is a folder");
-  keep_output(job, session, "", [&] { session.outputs->add(path, std::move(writer)); });
+  keep_output(job, session, "", [&] {
+    if (!session.registration->can_restart && session.registration->checkpoint_dir.empty())
+      stamp_as_stranger(path);
+    session.outputs->add(path, std::move(writer));
+  });
 }
 
 void add(Job& job, Session& session, OutputWriter writer) {

@@ -17,4 +17,5 @@ target_sources(landfall_checkpoint PRIVATE disk_room.cpp own_cache.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk
                                                  landfall_grid
                                           PRIVATE PkgConfig::SODIUM)
-target_sources(landfall_checkpoint PRIVATE open_files.cpp output_cut.cpp output_folder.cpp output_moves.cpp output_note.cpp output_writer.cpp outputs.cpp)
+target_sources(landfall_checkpoint PRIVATE open_files.cpp output_cut.cpp output_folder.cpp output_journal.cpp
+                                           output_note.cpp output_writer.cpp outputs.cpp outputs_moves.cpp outputs_restore.cpp)

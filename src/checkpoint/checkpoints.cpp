@@ -93,7 +93,7 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
   outputs.attach({hash_text(registration.name, run),
                   folder.empty() ? 0 : hash_text(pack({folder, registration.name})), run,
                   numbers.attempt, registration.id, static_cast<std::uint64_t>(job.rank())},
-                 numbers.run != 0 || !folder.empty());
+                 registration.name, folder, numbers.run != 0 || !folder.empty());
   if (folder.empty()) return;
   disk_.emplace(job, memory, registration, holder_, [this](const std::function<void()>& work) {
     attempt(work);
@@ -116,12 +116,12 @@ void Checkpoints::save(std::uint64_t step, GivenParts given, detail::Language la
   Room& room = spare();
   // First, since a restart may use a piece as soon as its keeper has it.
   holder_.flush();
-  const auto confirmed = confirmed_ ? std::optional(confirmed_->step) : std::nullopt;
-  const std::optional<std::uint64_t> safe = disk_ ? disk_->step_on_disk() : confirmed;
+  const std::uint64_t safe = disk_ ? disk_->sequence_on_disk() : progress_.sequence;
   SavedOutput output;
   attempt([&] {
     try {
-      outputs_.release(step, safe);
+      if (disk_) outputs_.meet(disk_->claimants());
+      outputs_.release(safe);
       output.fields = pack(outputs_.measure());
       output.is_portable = job_.rank() == 0 || !outputs_.has_files();
       outputs_.require_declared(language);
@@ -156,7 +156,6 @@ void Checkpoints::save(std::uint64_t step, GivenParts given, detail::Language la
   share_layers(given);
   write_sealed_image(given, output, room.own.bytes(), check_);
   commit_new(step, own, room.theirs);
-  if (are_all_named(given) && output.is_portable) outputs_.allow_other_sizes(job_.size());
   if (progress_.moves && is_safe_to_move(step)) holder_.stop_to_move();
 }
 
@@ -257,6 +256,7 @@ void Checkpoints::commit(Offer checkpoint) {
   job_.world().barrier();
   if (disk_) disk_->confirm(progress_.sequence);
   holder_.confirm(progress_, checkpoint.step);
+  outputs_.confirm(progress_.sequence);
   spare().sequence = progress_.sequence;
   confirmed_ = std::move(checkpoint);
   loss_.clear();

@@ -23,8 +23,6 @@ class Checkpoints {
 
   void save(std::uint64_t step, GivenParts given, detail::Language language);
   std::optional<std::uint64_t> restore(GivenParts given);
-  /// What the checkpoint of the last restore() has of the output files.
-  const Fields& restored_output() const { return restored_output_; }
   /// If the program now gives up, no restart would help.
   void note_refusal(const std::string& reason) const;
   std::vector<std::size_t> saved_sizes();
@@ -106,6 +104,8 @@ class Checkpoints {
   void commit(Offer checkpoint);
   /// Fills the arrays from a checkpoint that is committed.
   void hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step);
+  /// No rank returns before all files are as at the checkpoint. A failure ends the job.
+  void restore_output(std::optional<std::uint64_t> step, const Fields& fields);
 
   /// That takes memory. If one rank has none, all throw.
   void run(const Exchange& exchange);
@@ -128,7 +128,6 @@ class Checkpoints {
   LongWork::Check check_ = [this] { job_.check(); };
   const Registration& registration_;
   Outputs& outputs_;
-  Fields restored_output_;
   Holder holder_;
   std::optional<DiskCopies> disk_;
   std::vector<int> keepers_;

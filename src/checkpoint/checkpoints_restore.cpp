@@ -37,6 +37,7 @@ std::optional<std::uint64_t> Checkpoints::restore(GivenParts given) {
                                     : restore_on_other_ranks(*offer, given))
       return offer->step;
   }
+  restore_output(std::nullopt, {});
   return std::nullopt;
 }
 
@@ -193,13 +194,35 @@ void Checkpoints::reshape(std::uint64_t step, Reshaping& reshaping, int root,
   hand_out(commit_new(step, own, theirs), given, step);
 }
 
+void Checkpoints::restore_output(std::optional<std::uint64_t> step, const Fields& fields) {
+  const auto together = [&](const auto& work) {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      const auto* const known = dynamic_cast<const Error*>(&error);
+      if (known != nullptr && known->code() == Code::mismatch) note_refusal(error.what());
+      job_.abort(error.what());
+    }
+    job_.world().barrier();
+  };
+  if (disk_) outputs_.meet(disk_->claimants());
+  together([&] { outputs_.undo(step, fields, job_.size()); });
+  together([&] { outputs_.cut_files(); });
+}
+
 void Checkpoints::hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step) {
+  // The files come first, since an error leaves the arrays as they are.
+  Fields output;
+  attempt([&] {
+    const Manifest manifest = read_manifest(image);
+    match_parts(manifest.parts, given);
+    output = unpack(manifest.output.fields);
+  });
+  agree(step);
+  restore_output(step, output);
   attempt([&] {
     const Manifest manifest = read_manifest(image);
     read_parts(image, match_parts(manifest.parts, given), given);
-    restored_output_ = unpack(manifest.output.fields);
-    if (are_all_named(given) && manifest.output.is_portable)
-      outputs_.allow_other_sizes(job_.size());
   });
   const bool is_whole = !error_;
   try {

@@ -14,7 +14,7 @@
 #include "base/scope_exit.hpp"
 #include "bootstrap/output_receipt.hpp"
 #include "checkpoint/flush_fortran.hpp"
-#include "checkpoint/output_cut.hpp"
+#include "checkpoint/output_note.hpp"
 
 namespace landfall {
 namespace {

@@ -29,22 +29,22 @@ const std::vector<OpenFile>& inherited = *new std::vector([]() noexcept {
 
 }  // namespace
 
-std::vector<OpenFile> list_open_files() {
+std::vector<OpenFile> list_open_files(bool with_readers) {
   std::vector<int> all;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc/thread-self/fd"))
     all.push_back(std::stoi(entry.path().filename()));
-  return list_open_files(all);
+  return list_open_files(all, with_readers);
 }
 
-std::vector<OpenFile> list_open_files(const std::vector<int>& descriptors) {
+std::vector<OpenFile> list_open_files(const std::vector<int>& descriptors, bool with_readers) {
   std::vector<OpenFile> files;
   const long limit = ::sysconf(_SC_OPEN_MAX);  // Valgrind keeps its own above it.
   for (const int descriptor : descriptors) {
     struct stat file {};
-    if (descriptor < limit && (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
-        ::fstat(descriptor, &file) == 0) {
-      files.push_back({descriptor, id_of(file), is_output_file(file)});
-    }
+    const int flags = descriptor < limit ? ::fcntl(descriptor, F_GETFL) : O_PATH;
+    const bool is_reader = (flags & O_ACCMODE) == O_RDONLY;
+    if ((flags & O_PATH) == 0 && (with_readers || !is_reader) && ::fstat(descriptor, &file) == 0)
+      files.push_back({descriptor, id_of(file), is_reader, is_output_file(file)});
   }
   return files;
 }
@@ -71,6 +71,13 @@ bool is_foreign(const OpenFile& file) {
          path.starts_with("/proc/") || path.starts_with("/sys/") || path.ends_with(" (deleted)") ||
          path.starts_with((folder / ".nfs").native()) ||
          path.starts_with((folder / ".fuse_hidden").native());
+}
+
+struct stat look_at(const std::string& path) {
+  struct stat file {};
+  if (::stat(path.c_str(), &file) != 0 && errno != ENOENT && errno != ENOTDIR)
+    checked(-1, "look at " + path);
+  return file;
 }
 
 std::string path_of(int descriptor) {

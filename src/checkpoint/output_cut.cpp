@@ -2,54 +2,29 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
-#include <csignal>
-#include <fstream>
-#include <thread>
 
 #include "base/hash.hpp"
 #include "base/log.hpp"
+#include "base/shell.hpp"
 
 namespace landfall {
 namespace {
 
 namespace fs = std::filesystem;
 
-const auto kLoaded = std::chrono::steady_clock::now();
+constexpr std::uint64_t kHeadBytes = 4096, kTailBytes = 512;
 
 constexpr std::string_view kMoveAdvice =
     "A program renames it with `job.rename_output(from, to);` and removes it with "
     "`job.remove_output(path);`, which are lf_rename_output and lf_remove_output in C and Fortran";
 
-/// Zeroes if it is missing.
-struct statx look_up(const fs::path& path) {
-  struct statx file {};
-  // NFS would repeat what it saw before another machine wrote.
-  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS | STATX_BTIME,
-              &file) != 0 &&
-      errno != ENOENT)
-    checked(-1, "look at " + path.native());
-  return file;
-}
-
-std::int64_t nanoseconds_of(statx_timestamp time) {
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-}
-
-std::uint64_t find_machine() {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  struct stat numbering {};
-  ::stat("/proc/self/ns/pid", &numbering);
-  return hash_text(boot, numbering.st_ino);
-}
-
-bool may_still_write(const OutputNote::Writer& last) {
-  const auto process = static_cast<pid_t>(last.process);
-  return last.machine != find_machine() ||
-         (process != ::getpid() && (::kill(process, 0) == 0 || errno != ESRCH));
+/// Empty unless all are there.
+std::string read_range(const fs::path& path, std::uint64_t start, std::uint64_t count) {
+  std::string bytes(count, '\0');
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return ::pread(file.get(), bytes.data(), count, off_t(start)) == std::ssize(bytes) ? bytes : "";
 }
 
 void copy_range(const fs::path& from, off_t start, off_t end, const fs::path& to) try {
@@ -72,110 +47,6 @@ void copy_range(const fs::path& from, off_t start, off_t end, const fs::path& to
   throw;
 }
 
-/// Where a repeat goes on in a file that its checkpoint does not know. Its lineage began at
-/// `first`.
-std::optional<std::uint64_t> find_start(const fs::path& path, const Takeover& takeover,
-                                        const OutputNote& note, std::size_t first) {
-  const OutputOwner& owner = takeover.owner;
-  const OutputOwner& last = note.last.owner;
-  if (takeover.surplus == Surplus::unknown ||
-      (last.run == owner.run && last.attempt == owner.attempt))
-    return std::nullopt;
-  if (first < note.stays.size()) return std::min(note.stays[first].start, length_of(path));
-  if (!note.stays.empty() || fs::exists(note_of(path))) return std::nullopt;
-  if (owner.has_lost_notes) return 0;
-  if (!takeover.is_in_copy || takeover.surplus != Surplus::cut || length_of(path) == 0)
-    return std::nullopt;
-  throw Error(Code::mismatch,
-              fmt::format("goes on in another working folder, where {} has bytes but no note. If "
-                          "the run wrote them after its checkpoint, remove the file. If they are "
-                          "older, run `touch {}`",
-                          path.native(), note_of(path).native()));
-}
-
-}  // namespace
-
-void await_file_tick() { std::this_thread::sleep_until(kLoaded + 3 * kFileTick); }
-
-std::optional<std::uint64_t> take_over_output(const fs::path& path, const Takeover& takeover) {
-  const auto& [owner, since, surplus, saved, must_be_unwritten, is_in_copy] = takeover;
-  // The files may be on a server whose clock differs, or counts whole seconds.
-  const fs::path notes = make_notes(path);
-  const auto clock = [] { return std::chrono::system_clock::now().time_since_epoch().count(); };
-  const std::int64_t asked = clock();
-  const std::chrono::nanoseconds age = std::chrono::steady_clock::now() - since;
-  checked(::utimensat(AT_FDCWD, notes.c_str(), nullptr, 0), "write to " + notes.native());
-  const statx_timestamp now = look_up(notes).stx_mtime;
-  const bool is_own_clock = asked <= nanoseconds_of(now) && nanoseconds_of(now) <= clock();
-  const std::int64_t joined = (is_own_clock ? asked : nanoseconds_of(now)) - age.count();
-  const std::int64_t surely_joined =
-      joined + (now.tv_nsec == 0 ? 1'000'000'000 : std::chrono::nanoseconds(kFileTick).count());
-
-  OutputNote note = read_note(path);
-  const OutputNote::Writer last = note.last;
-  const bool is_noted = !note.stays.empty();
-  const bool is_kin = last.owner.lineage == owner.lineage;
-  const bool is_unsafe = !is_noted || may_still_write(last);
-  if (is_noted) require_heir(path, last, owner, surely_joined, nanoseconds_of(now));
-  // A file without a note may have been written even before joining.
-  const std::int64_t unwritten_since = surely_joined - (is_noted ? 0 : (since - kLoaded).count());
-  if (const struct statx file = look_up(path);
-      must_be_unwritten && (!is_noted || (is_kin && !is_unsafe)) && file.stx_size > 0 &&
-      nanoseconds_of(file.stx_mtime) > unwritten_since)
-    refuse_written(path);
-  if (saved && !is_intact(path, is_kin ? last.file : FileIdentity(), *saved))
-    refuse_damaged(path, saved->length);
-
-  // A run that was lost before any checkpoint reached its folder has not handed on its lineage.
-  const auto first = std::ranges::find_if(note.stays, [&](const Stay& stay) {
-    return stay.lineage == owner.lineage ||
-           (stay.home == owner.home && owner.home != 0 && !owner.is_upgraded);
-  });
-  const std::optional<std::uint64_t> mark =
-      saved ? saved->length : find_start(path, takeover, note, first - note.stays.begin());
-  const std::uint64_t length = length_of(path);
-  const std::uint64_t kept = mark && surplus == Surplus::cut ? *mark : length;
-  const auto is_foreign = [&](const Stay& stay) { return stay.lineage != owner.lineage; };
-  // The checkpoint may know it under another path, or as another rank's.
-  const bool is_own =
-      is_kin && std::none_of(first, note.stays.end(), is_foreign) &&
-      (saved || (last.owner.rank == owner.rank && last.path == hash_text(path.native())));
-  if (!is_own && kept < length) {
-    copy_range(path, off_t(kept), off_t(length), name_aside(path, length - kept));
-    sync_path(path.parent_path());
-  }
-  // The program may have made it read-only since, as a finished file.
-  if (kept < length) ::chmod(path.c_str(), look_up(path).stx_mode | S_IWUSR);
-  if (mark && fs::exists(path) && is_unsafe) {
-    const fs::path draft = notes / fmt::format(".{:016x}", hash_text(path.filename().native()));
-    ::unlink(draft.c_str());
-    copy_range(path, 0, off_t(kept), draft);
-    move_file(draft, path);
-  } else if (kept < length) {
-    checked(::truncate(path.c_str(), off_t(kept)), "cut back " + path.native());
-  }
-  if (!saved && kept > 0) sync_path(path);
-
-  const std::uint64_t start =
-      mark && first != note.stays.end() ? std::min(first->start, kept) : kept;
-  if (mark) note.stays.erase(first, note.stays.end());
-  note.stays.push_back({owner.lineage, owner.home, start});
-  note.last = {owner,       find_machine(),   ::getpid(), joined, hash_text(path.native()),
-               last.ousted, identity_of(path)};
-  const bool is_repeat = is_kin || (last.owner.home == owner.home && owner.home != 0);
-  if (mark && is_repeat && last.owner.run != owner.run) {
-    std::shift_right(note.last.ousted.begin(), note.last.ousted.end(), 1);
-    note.last.ousted[0] = last.owner.run;
-  }
-  write_note(path, note);
-  return mark ? std::optional(kept) : std::nullopt;
-}
-
-bool is_intact(const fs::path& path, FileIdentity known, const OutputMark& mark) {
-  return length_of(path) >= mark.length &&
-         (mark.tail == 0 || known == identity_of(path) || tail_of(path, mark.length) == mark.tail);
-}
-
 fs::path name_aside(const fs::path& path, std::uint64_t bytes) {
   fs::path aside;
   for (int number = 1; aside.empty() || fs::exists(aside); ++number) {
@@ -187,14 +58,122 @@ fs::path name_aside(const fs::path& path, std::uint64_t bytes) {
   return aside;
 }
 
-void refuse_damaged(const fs::path& path, std::uint64_t saved) {
+[[noreturn]] void offer_takeover(const fs::path& path, std::string_view why, std::string_view how) {
+  std::error_code removed;
+  const fs::path note = note_of(path), near = fs::proximate(note, removed);
+  throw Error(
+      Code::mismatch,
+      fmt::format("finds {} {}. {}, run `truncate -s 0 {}` in its working folder", path.native(),
+                  why, how, quote_for_shell(near.empty() || *near.begin() == ".." ? note : near)));
+}
+
+}  // namespace
+
+FileIdentity identity_of(const fs::path& path) {
+  const struct statx file = look_up(path);
+  return {file.stx_ino, (file.stx_mask & STATX_BTIME) != 0 ? nanoseconds_of(file.stx_btime) : 0};
+}
+
+std::uint64_t length_of(const fs::path& path) { return look_up(path).stx_size; }
+
+OutputMark mark_of(const fs::path& path, std::uint64_t length) {
+  if (length == 0) return {};
+  const std::uint64_t tail = std::min(length, kTailBytes);
+  return {length, hash_text(read_range(path, length - tail, tail)),
+          hash_text(read_range(path, 0, std::min(length, kHeadBytes)))};
+}
+
+bool has_other_bytes(const fs::path& path, const OutputMark& mark) {
+  if (mark.tail == 0) return false;
+  const OutputMark found = mark_of(path, mark.length);
+  return found.tail != mark.tail || (mark.head != 0 && found.head != mark.head);
+}
+
+bool is_mount_point(const fs::path& path) {
+  return (look_up(path).stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+void allow_writing(const fs::path& path) {
+  const mode_t mode = look_up(path).stx_mode;
+  if ((mode & S_IWUSR) == 0) ::chmod(path.c_str(), mode | S_IWUSR);
+}
+
+void cut_back(const fs::path& path, std::uint64_t length, const LastWriter& last) {
+  const struct statx file = look_up(path);
+  if (file.stx_mode == 0) return;
+  bool is_fenced = last.may_still_write();
+  if (is_fenced && is_mount_point(path)) {
+    if (last.is_named() && last.note.has_left == 0)
+      offer_takeover(path, "mounted singly, where its last writer cannot be shut out",
+                     "If that one has ended");
+    is_fenced = false;
+  }
+  const bool is_longer = length < file.stx_size;
+  if (is_longer && !is_this_launch(last.kinship)) {
+    copy_range(path, off_t(length), off_t(file.stx_size), name_aside(path, file.stx_size - length));
+    sync_path(path.parent_path());
+  }
+  if (is_longer) allow_writing(path);
+  if (is_fenced) {
+    const fs::path draft =
+        make_notes(path) / fmt::format(".{:016x}", hash_text(path.filename().native()));
+    ::unlink(draft.c_str());
+    copy_range(path, 0, off_t(length), draft);
+    move_file(draft, path);
+  } else if (is_longer) {
+    checked(::truncate(path.c_str(), off_t(length)), "cut back " + path.native());
+    sync_path(path);
+  }
+}
+
+void vacate(const fs::path& path, const OutputKin& kin, bool is_own) {
+  const auto is_repeated = [&](const fs::path& file) {
+    const LastWriter last = find_last_writer(file, kin);
+    return length_of(file) == 0 || (is_this_launch(last.kinship) && last.note.start == 0 &&
+                                    last.note.owner.rank == kin.self.rank);
+  };
+  if (!fs::exists(path)) return;
+  if (!is_own && !is_notes_name(path.parent_path().filename()) &&
+      !std::ranges::all_of(files_at(path), is_repeated))
+    return move_file(path, name_aside(path, length_of(path)));
+  fs::remove_all(path);
+  sync_path(path.parent_path());
+}
+
+std::vector<fs::path> files_at(const fs::path& path) {
+  if (!fs::is_directory(path)) return {path};
+  std::vector<fs::path> files;
+  for (fs::recursive_directory_iterator each(path), end; each != end; ++each) {
+    if (is_notes_name(each->path().filename())) each.disable_recursion_pending();
+    if (!each->is_directory()) files.push_back(*each);
+  }
+  return files;
+}
+
+void refuse(const fs::path& path, FileFate fate, std::uint64_t saved) {
+  if (fate == FileFate::foreign) {
+    offer_takeover(path, "written by another run, and leaves it alone",
+                   "Copy what that run needs. Then, to take it over");
+  }
+  if (fate == FileFate::unexplained) {
+    offer_takeover(path, "with bytes that this run may have written after its checkpoint",
+                   "Cut those off, or remove the file. To append to what it has");
+  }
   const std::uint64_t length = length_of(path);
   throw Error(
       Code::mismatch,
-      fmt::format("finds {} bytes in {}, which had {} {}at the checkpoint. The program "
-                  "must open it for appending, and a spare needs the same file. If it was "
-                  "moved or compressed, put it back. To go on without those bytes, waive it. {}",
+      fmt::format("finds {} bytes in {}, which had {} {}at the checkpoint. If it was moved "
+                  "or changed, put it back, or waive it. The program must only append to "
+                  "it, and a spare needs the same file. {}",
                   length, path.native(), saved, length < saved ? "" : "others ", kMoveAdvice));
+}
+
+void refuse_rewritten(const fs::path& path) {
+  throw Error(Code::mismatch,
+              fmt::format("finds bytes of {} overwritten, which a restart could not undo. Only "
+                          "append to it. Or register it as uncut, and let each record and count "
+                          "follow from the step",
+                          path.native()));
 }
 
 void refuse_moved(const fs::path& path) {
@@ -213,19 +192,18 @@ void refuse_written(const fs::path& path) {
                   path.native()));
 }
 
-FileIdentity identity_of(const fs::path& path) {
-  const struct statx file = look_up(path);
-  const bool has_birth = (file.stx_mask & STATX_BTIME) != 0;
-  return {file.stx_ino, has_birth ? std::uint64_t(nanoseconds_of(file.stx_btime)) : 0};
-}
-
-std::uint64_t length_of(const fs::path& path) { return look_up(path).stx_size; }
-
-std::uint64_t tail_of(const fs::path& path, std::uint64_t length) {
-  std::string tail(std::min<std::uint64_t>(length, 512), '\0');
-  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const auto count = ::pread(file.get(), tail.data(), tail.size(), off_t(length - tail.size()));
-  return count == std::ssize(tail) ? hash_text(tail) : 0;
+void require_sturdy(const fs::path& path) {
+  // The signature may follow a block of the user's.
+  const std::uint64_t length = length_of(path);
+  for (std::uint64_t at = 0; at < length; at = std::max<std::uint64_t>(512, 2 * at)) {
+    if (read_range(path, at, 8) != "\x89HDF\r\n\x1a\n") continue;
+    throw Error(
+        Code::mismatch,
+        fmt::format("has registered {}, an HDF5 or NetCDF-4 file, which a kill may destroy. "
+                    "Use the classic format, or close a new file before each checkpoint, "
+                    "and do not register it",
+                    path.native()));
+  }
 }
 
 }  // namespace landfall

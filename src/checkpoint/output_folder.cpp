@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
 
 namespace landfall {
 namespace {
@@ -124,6 +126,20 @@ void move_file(const fs::path& from, const fs::path& to) {
 
 Fd open_as(const fs::path& path, int flags) {
   return Fd(checked(::open(path.c_str(), flags | O_CLOEXEC, 0666), "open " + path.native()));
+}
+
+struct statx look_up(const fs::path& path) {
+  struct statx file {};
+  // NFS would repeat what it saw before another machine wrote.
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC,
+              STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID, &file) != 0 &&
+      errno != ENOENT && errno != ENOTDIR)
+    checked(-1, "look at " + path.native());
+  return file;
+}
+
+bool is_within(const fs::path& path, const fs::path& folder) {
+  return std::ranges::mismatch(path, folder).in2 == folder.end();
 }
 
 }  // namespace landfall

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <optional>
 
@@ -29,5 +31,12 @@ void sync_path(const std::filesystem::path& path);
 /// Syncs the folders of both.
 void move_file(const std::filesystem::path& from, const std::filesystem::path& to);
 Fd open_as(const std::filesystem::path& path, int flags);
+/// Zeroes if it is missing.
+struct statx look_up(const std::filesystem::path& path);
+inline std::int64_t nanoseconds_of(statx_timestamp time) {
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+/// Whether `path` is `folder`, or below it.
+bool is_within(const std::filesystem::path& path, const std::filesystem::path& folder);
 
 }  // namespace landfall

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <functional>
 #include <iosfwd>
+#include <optional>
 
 #include "checkpoint/open_files.hpp"
 
@@ -30,5 +31,24 @@ struct OutputWriter {
 
 OutputWriter writer_of(FILE* stream);
 OutputWriter writer_of(std::ostream& stream, std::filebuf& buffer);
+
+/// All of a rank's. The calls throw Error.
+class OutputWriters {
+ public:
+  void add(const OutputWriter& writer);
+  void clear() { all_.clear(); }
+  /// Forgets those that are closed, and gives the descriptors of the others.
+  std::vector<OpenFile> prune();
+  void flush(const std::function<bool(const OutputWriter&)>& is_wanted);
+  /// Those of a file that can be cut.
+  void flush(FileId file);
+  /// Takes those of `open` that have `before` to the file at `path`, and its writers to the `end`.
+  /// Unless it `is_exact`, a writer that stands before the end stays there, as in a first attempt.
+  void reposition(const std::string& path, FileId before, std::optional<std::uint64_t> end,
+                  bool is_exact, const std::vector<OpenFile>& open);
+
+ private:
+  std::vector<OutputWriter> all_;
+};
 
 }  // namespace landfall

@@ -1,12 +1,14 @@
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
+target_sources(restart_unit_tests PRIVATE fate_test.cpp)
+
 add_restart_tests(helpers Filters Archivers Suspended)
 add_restart_tests(deputies Variables Receipts Causes)
 
 add_executable(output_rank output_rank.cpp)
 target_link_libraries(output_rank PRIVATE landfall fmt::fmt)
 add_restart_tests(registered Restarts Renames CutRenames OwnRenames Losses Refusals Folders PowerCuts
-                  Replacements OtherUsers)
+                  Replacements Strangers Undoing OtherUsers)
 add_restart_tests(new_launchers AllNew)
 set_tests_properties(restart.new_launchers.AllNew PROPERTIES LABELS no-sanitizer)
 

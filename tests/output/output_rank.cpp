@@ -20,6 +20,7 @@
 namespace {
 
 using Text = const std::string&;
+using Actions = std::map<std::string, std::function<void(std::string)>>;
 
 int syncs_to_live = 0;
 
@@ -145,6 +146,31 @@ void write_months(landfall::Job& job, std::uint64_t step, Text style, std::uint6
   }
 }
 
+/// Those that need no job.
+Actions list_plain_actions() {
+  return {{"copy",
+           [](std::string from) {
+             const std::string to = take_suffix(from, ':');
+             std::filesystem::copy_file(from, to);
+           }},
+          {"remove", [](Text path) { std::filesystem::remove_all(path); }},
+          {"move",
+           [](std::string from) {
+             const std::string to = take_suffix(from, ':');
+             std::filesystem::rename(from, to);
+           }},
+          {"mkdir", [](Text path) { std::filesystem::create_directory(path); }},
+          {"protect", [](Text path) { ::chmod(path.c_str(), 0444); }},
+          {"kill", [](Text) { std::raise(SIGKILL); }},
+          {"fill_disk", [](Text) { limit_files(true); }},
+          {"free_disk", [](Text) { limit_files(false); }},
+          {"no_output", [](Text) { open_what_is_no_output(); }},
+          {"touch", [](Text path) { std::ofstream{path}.flush(); }},
+          {"await", [](Text path) {
+             while (!std::filesystem::exists(path)) ::usleep(10'000);
+           }}};
+}
+
 }  // namespace
 
 /// Each change that the library makes on disk is followed by this call.
@@ -155,6 +181,8 @@ extern "C" [[gnu::visibility("default")]] int fsync(int descriptor) {  // NOLINT
 
 int main(int count, char** words) try {
   std::unique_ptr<File> file;  // It outlives the Job, unless a step closes it.
+  std::unique_ptr<File> earlier;
+  std::ifstream reader;
   landfall::Job job;
   std::uint64_t step = 0;
   std::uint64_t fatal = 0;
@@ -165,7 +193,7 @@ int main(int count, char** words) try {
       if (step % 100 == 0) job.checkpoint(step);
     }
   };
-  const std::map<std::string, std::function<void(std::string)>> actions{
+  Actions actions{
       {"open",
        [&](std::string kind) {
          const std::string path = fmt::format(fmt::runtime(take_suffix(kind, ':')), job.rank());
@@ -177,6 +205,10 @@ int main(int count, char** words) try {
       {"put", [&](Text line) { file->put(line + '\n'); }},
       {"flush", [&](Text) { file->flush(); }},
       {"clear", [&](Text) { file->stream.clear(); }},
+      {"keep_open", [&](Text) { earlier = std::move(file); }},
+      {"trim", [&](Text length) { std::filesystem::resize_file(file->path, std::stoul(length)); }},
+      {"open_reader", [&](Text path) { reader.open(path); }},
+      {"copy_reader", [&](Text path) { std::ofstream(path) << reader.rdbuf(); }},
       {"close", [&](Text) { file.reset(); }},
       {"keep_format",
        [&](Text) { file->stream.copyfmt(std::ostringstream().copyfmt(file->stream)); }},
@@ -190,12 +222,6 @@ int main(int count, char** words) try {
        }},
       {"unfinished", [&](Text) { job.mark_unfinished(); }},
       {"die_at", [&](Text last) { fatal = std::stoull(last); }},
-      {"remove", [&](Text path) { std::filesystem::remove_all(path); }},
-      {"move",
-       [&](std::string from) {
-         const std::string to = take_suffix(from, ':');
-         std::filesystem::rename(from, to);
-       }},
       {"rename_output",
        [&](std::string from) {
          const std::string to = take_suffix(from, ':');
@@ -204,19 +230,10 @@ int main(int count, char** words) try {
       {"remove_output", [&](Text path) { job.remove_output(path); }},
       {"shift", [&](Text kept) { shift(job, std::stoi(kept)); }},
       {"die_in_sync", [&](Text number) { syncs_to_live = std::stoi(number); }},
-      {"mkdir", [&](Text path) { std::filesystem::create_directory(path); }},
-      {"protect", [&](Text path) { ::chmod(path.c_str(), 0444); }},
       {"barrier", [&](Text) { job.world().barrier(); }},
       {"wait_for_disk", [&](Text) { std::puts(job.wait_for_disk() ? "on disk" : "not on disk"); }},
-      {"kill", [&](Text) { std::raise(SIGKILL); }},
-      {"fill_disk", [&](Text) { limit_files(true); }},
-      {"free_disk", [&](Text) { limit_files(false); }},
-      {"no_output", [&](Text) { open_what_is_no_output(); }},
-      {"rename", [&](Text path) { std::filesystem::rename(file->path, path); }},
-      {"touch", [&](Text path) { std::ofstream{path}.flush(); }},
-      {"await", [&](Text path) {
-         while (!std::filesystem::exists(path)) ::usleep(10'000);
-       }}};
+      {"rename", [&](Text path) { std::filesystem::rename(file->path, path); }}};
+  actions.merge(list_plain_actions());
   for (std::string word : std::span(words, count).subspan(1)) {
     const std::string attempt = take_suffix(word, '#');
     const std::string rank = take_suffix(word, '@');

@@ -125,7 +125,7 @@ class Campaign(HostsTest):
         printed, kept = set(), 0  # No later restore may go back before step `kept`.
         for count in range(FAULTY_ALLOCATIONS + STEPS // SHIFT + 1):
             plan = self.draw(chance, kept) if count < FAULTY_ALLOCATIONS else []
-            set_aside = set(self.folder.glob("series.?.*"))
+            left = {file.name: file.read_text() for file in self.folder.glob("series.?")}
             others = self.find_others()
             job, struck = self.allocate(disk, plan)
             print(f"seed {seed}: status {job.finish()} after {struck}", flush=True)
@@ -141,14 +141,17 @@ class Campaign(HostsTest):
                 if word != "step":
                     confirmed = max(confirmed, step)
             self.assertLessEqual(set(range(1, confirmed + 1)), printed, "lost output" + told)
-            # Such as series.0.cut-1, which is left by a run that had no checkpoint on disk.
-            for file in set(self.folder.glob("series.?.*")) - set_aside:
-                self.assertEqual(kept, 0, f"a needless {file.name}" + told)
-                self.assertTrue(series_to(STEPS).startswith(file.read_text()),
+            # A launch sets aside just what an earlier one wrote after their checkpoint.
+            for file in self.folder.glob("series.?.*"):
+                name, number = file.name.split(".cut-")
+                self.assertTrue(left.get(name, "").endswith(file.read_text()) and
+                                len(left[name]) - len(file.read_text()) >= len(series_to(kept)),
                                 f"a wrong {file.name}" + told)
+                self.assertEqual(number, "1", f"a needless {file.name}" + told)
+                file.unlink()
             for file in self.find_others() - others:
                 if ".cut-" in file.name:
-                    self.assertEqual(kept, 0, f"a needless {file.name}" + told)
+                    self.assertTrue(others and count > 0, f"a needless {file.name}" + told)
                     file.unlink()
             series = [file.read_text() for file in self.folder.glob("series.?")]
             self.assertTrue(kept == 0 or len(series) == RANKS, "a missing series" + told)

@@ -3,8 +3,10 @@
 import contextlib
 import itertools
 import os
+import re
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 from harness import BIN, LANDFALL, LaunchTest, environment_of, main, wait_for
@@ -31,6 +33,14 @@ class OutputTest(LaunchTest):
         self.assertEqual(text.count("landfall: restart "), restarts, text)
         self.assertEqual(self.read(name), expected)
         self.assertEqual(list(self.folder.glob("*.cut-*")), [])
+
+    def take_over(self, job, name, cause):
+        """Expects a refusal that leaves the file alone, and takes the way on that it names."""
+        before = self.read(name)
+        self.fails(job, cause)
+        self.assertEqual(self.read(name), before)
+        subprocess.run(re.search("run `(truncate .*?)`", job.text)[1], shell=True, check=True,
+                       cwd=self.folder)
 
     def is_refused(self, steps, *causes, options="--max-restarts 2", restarts=0):
         job = self.model(steps, options)
@@ -199,6 +209,9 @@ class Renames(OutputTest):
         self.fails(self.model("restore", "--job sea --checkpoint-dir branch"), "another folder")
         self.folder = copy
         self.succeeds(self.model("restore months=shifted:3", WITH_FOLDER))
+        for path in copy.glob("out.cut-*"):
+            self.assertIn("\n" + path.read_text(), series(28))
+            path.unlink()
         self.assert_whole("shifted", 3)
         self.folder = first
         self.assertEqual(self.months(), before)
@@ -518,7 +531,8 @@ class Folders(OutputTest):
     def test_a_resumed_run_cuts_back(self):
         self.stop_at(150)
         self.resume()
-        self.assertEqual(list(self.folder.glob("*.cut-*")), [])
+        self.assertEqual([series(100) + path.read_text() for path in self.folder.glob("*.cut-*")],
+                         [series(150)])
 
     def test_so_it_does_in_a_copy_of_its_working_folder(self):
         self.stop_at(150)
@@ -543,6 +557,8 @@ class Folders(OutputTest):
     def test_a_second_resume_from_such_a_one_cuts_back(self):
         shutil.copytree(OLD_CHECKPOINT, self.folder / "saved")
         (self.folder / "out").write_text("older\n")
+        self.take_over(self.model("restore open=a:out register", WITH_FOLDER), "out",
+                       "may have written after its checkpoint")
         self.fails(self.model("restore open=a:out register put=new flush kill", WITH_FOLDER))
         self.succeeds(self.model("restore open=a:out register put=new", WITH_FOLDER))
         self.assertEqual(self.read(), "older\nnew\n")
@@ -564,13 +580,16 @@ class Folders(OutputTest):
         self.succeeds(self.model("restore open=a:next register run_to=200", WITH_FOLDER))
         self.assertEqual(self.read("kept"), series(100) + "end\n")
 
-    def test_without_its_notes_it_sets_aside_what_it_may_have_written(self):
+    def test_without_its_notes_it_refuses_what_it_may_have_written(self):
         later = "open=a:later register put=new flush"
         self.fails(self.model(f"{self.MODEL} run_to=100 wait_for_disk {later} kill", WITH_FOLDER))
         shutil.rmtree(self.folder / ".landfall")
         self.fails(self.model(f"{self.MODEL} kill", WITH_FOLDER))
+        self.fails(self.model(f"{self.MODEL} {later}", WITH_FOLDER), "later with bytes")
+        self.assertEqual(self.read("later"), "new\n")
+        (self.folder / "later").unlink()
         self.succeeds(self.model(f"{self.MODEL} {later}", WITH_FOLDER))
-        self.assertEqual([self.read("later"), self.read("later.cut-1")], ["new\n"] * 2)
+        self.assertEqual(self.read("later"), "new\n")
 
     def test_so_a_copy_asks_if_its_checkpoint_has_no_files(self):
         later = "open=a:later register put=new flush"
@@ -578,10 +597,8 @@ class Folders(OutputTest):
         copy = self.folder / "copy"
         shutil.copytree(self.folder, copy, ignore=shutil.ignore_patterns("copy", ".landfall"))
         self.folder = copy
-        self.fails(self.model(f"restore save wait_for_disk {later}", WITH_FOLDER), "but no note")
-        self.fails(self.model(f"restore {later}", WITH_FOLDER), "touch")
-        self.assertEqual(self.read("later"), "new\n")
-        (copy / ".landfall" / "later").touch()
+        self.fails(self.model(f"restore save wait_for_disk {later}", WITH_FOLDER), "with bytes")
+        self.take_over(self.model(f"restore {later}", WITH_FOLDER), "later", "with bytes")
         self.succeeds(self.model(f"restore {later}", WITH_FOLDER))
         self.assertEqual(self.read("later"), "new\n" * 2)
 
@@ -594,6 +611,7 @@ class Folders(OutputTest):
     def test_another_run_does_not_hide_where_one_without_a_checkpoint_began(self):
         self.stop_at(50)
         self.succeeds(self.model("restore open=a:out register put=other"))
+        self.take_over(self.model(self.MODEL, WITH_FOLDER), "out", "written by another run")
         self.resume()
         self.assertEqual(self.read("out.cut-1"), series(50) + "other\n")
 
@@ -612,8 +630,186 @@ class Folders(OutputTest):
     def test_what_another_run_has_appended_is_set_aside(self):
         self.stop_at(100)
         self.succeeds(self.model("restore open=a:out register put=other"))
+        self.take_over(self.model(self.MODEL, WITH_FOLDER), "out", "written by another run")
         self.resume()
         self.assertEqual(self.read("out.cut-1"), "other\n")
+
+
+class Strangers(OutputTest):
+    """A run undoes only its own work."""
+
+    MODEL = "restore open=a:out register"
+    SHIFT = MODEL + " run_to={} unfinished"
+
+    def test_a_new_run_leaves_a_finished_ones_renames_and_removals(self):
+        for name in "one", "two":
+            (self.folder / "input").write_text(name)
+            self.succeeds(self.model(f"restore move=input:read.{name} open=w:out register "
+                                     f"put={name} save close rename_output=out:{name} touch=input "
+                                     "remove_output=input", WITH_FOLDER))
+            shutil.rmtree(self.folder / "saved")
+        self.assertEqual([self.read(name) for name in ("one", "two", "read.two")],
+                         ["one\n", "two\n", "two"])
+
+    def test_a_branch_does_not_cut_what_its_parent_has_added_since(self):
+        self.succeeds(self.model(self.SHIFT.format(100), WITH_FOLDER))
+        shutil.copytree(self.folder / "saved", self.folder / "branch")
+        self.succeeds(self.model(self.SHIFT.format(200), WITH_FOLDER))
+        self.fails(self.model(self.MODEL, "--job sea --checkpoint-dir branch"), "another run")
+        self.succeeds(self.model(self.SHIFT.format(300), WITH_FOLDER))
+        self.assertEqual(self.read(), series(300))
+
+    def test_a_job_that_cannot_restart_leaves_its_stamp(self):
+        self.succeeds(self.model(self.SHIFT.format(100), WITH_FOLDER))
+        self.succeeds(self.model("open=a:out register put=other", ""))
+        self.take_over(self.model(self.MODEL, WITH_FOLDER), "out", "another run")
+        self.succeeds(self.model(self.SHIFT.format(200), WITH_FOLDER))
+        self.assertEqual([self.read(), self.read("out.cut-1")], [series(200), "other\n"])
+
+    def test_other_bytes_in_the_same_inode_are_refused(self):
+        self.succeeds(self.model(self.SHIFT.format(2000), WITH_FOLDER))
+        for text in "0" + series(2000)[1:], series(1999) + "other\n":
+            (self.folder / "out").write_text(text)
+            self.fails(self.model(self.MODEL, WITH_FOLDER), "others at the checkpoint")
+            self.assertEqual(self.read(), text)
+
+    def test_so_is_an_uncut_file_that_another_run_has_had(self):
+        steps = "restore open=uncut:out register put=1 save unfinished"
+        self.succeeds(self.model(steps, WITH_FOLDER))
+        self.succeeds(self.model(steps, "--job lake --checkpoint-dir other"))
+        self.fails(self.model(steps, WITH_FOLDER), "another run")
+
+    def test_an_earlier_job_does_not_cut_what_the_next_one_has_appended(self):
+        self.succeeds(self.model(f"{self.MODEL} put=1 save unfinished", WITH_FOLDER))
+        main_job = f"{self.MODEL} put=2 save unfinished", "--job main --checkpoint-dir other"
+        self.succeeds(self.model(*main_job))
+        self.fails(self.model(self.MODEL, WITH_FOLDER), "another run")
+        self.succeeds(self.model(*main_job))
+        self.assertEqual(self.read(), "1\n2\n2\n")
+
+    def test_a_run_knows_itself_by_any_path_to_its_folder(self):
+        top = self.folder
+        for name, fatal, folder in ("a", 8, "./saved"), ("b", 8, "moved"), ("c", 28, "moved"):
+            with self.subTest(fatal=fatal, folder=folder):
+                self.folder = top / name
+                self.folder.mkdir()
+                self.fails(self.model(f"restore die_at={fatal} months=first_free:3", WITH_FOLDER))
+                (self.folder / "saved").rename(self.folder / folder)
+                self.succeeds(self.model("restore months=first_free:3",
+                                         f"--job sea --checkpoint-dir {folder}"))
+                self.assertEqual("".join(map(Path.read_text, sorted(self.folder.glob("m0*")))),
+                                 series(100))
+
+    def test_its_file_under_another_path_is_not_taken_for_a_new_one(self):
+        self.succeeds(self.model("restore mkdir=old open=a:old/out register run_to=100 unfinished",
+                                 WITH_FOLDER))
+        (self.folder / "old").rename(self.folder / "new")
+        self.take_over(self.model("restore open=a:new/out register", WITH_FOLDER), "new/out",
+                       "may have written")
+        self.succeeds(self.model("restore open=a:new/out register run_to=200", WITH_FOLDER))
+        self.assertEqual(self.read("new/out"), series(200))
+
+    def test_a_refused_submission_leaves_the_running_job_alone(self):
+        steps = "open=a:out register restore run_to=150 touch=running await=refused run_to=200"
+        running = self.model(steps, WITH_FOLDER)
+        wait_for((self.folder / "running").exists, "the first job")
+        self.fails(self.model(steps, WITH_FOLDER), "in use")
+        (self.folder / "refused").touch()
+        self.succeeds(running)
+        self.assertEqual(self.read(), series(200))
+
+    def test_a_job_with_many_folders_still_shows_that_it_runs(self):
+        days = " ".join(f"mkdir={day} open=a:{day}/out register" for day in range(40))
+        running = self.model(f"{self.MODEL} keep_open {days} touch=running await=refused save")
+        wait_for((self.folder / "running").exists, "the first job")
+        self.is_refused(self.MODEL, "which is still running")
+        (self.folder / "refused").touch()
+        self.succeeds(running)
+
+
+class Undoing(OutputTest):
+    """A restore leaves nothing of the lost attempt, before any file is registered again."""
+
+    def test_in_a_file_that_was_finished_long_before(self):
+        self.gives("restore open=a:out#0 register#0 put=1#0 close save#0 save#0 copy=out:seen#1 "
+                   "open=a:out register put=2 flush kill#0", "1\n", "seen")
+
+    def test_but_keeps_what_is_confirmed_of_it_later(self):
+        self.gives("restore open=a:out#0 register#0 put=1#0 close save#0 save#0 kill#0 "
+                   "open=a:out#1 put=2#1 close save#1 kill#1", "1\n2\n", restarts=2)
+
+    def test_after_an_orderly_stop(self):
+        self.succeeds(self.model("restore open=a:out register run_to=150 unfinished", WITH_FOLDER))
+        self.succeeds(self.model("restore open=a:next register run_to=200", WITH_FOLDER))
+        self.assertEqual(self.read() + self.read("next"), series(200))
+
+    def test_files_that_were_begun_since_go_unless_they_were_prepared(self):
+        (self.folder / "prepared").touch()
+        self.gives("restore save#0 open=a:first#0 register#0 put=lost#0 register=late#0 "
+                   "open=a:late#0 put=lost#0 open=a:prepared#0 register#0 put=lost#0 close kill#0",
+                   "", "prepared")
+        self.assertEqual([*self.folder.glob("first"), *self.folder.glob("late")], [])
+
+    def test_within_an_attempt_before_its_first_checkpoint(self):
+        for name, options in ("plain", ""), ("restarts", "--max-restarts 1"):
+            self.succeeds(self.model(f"restore open=a:{name} register run_to=50 restore run_to=60",
+                                     options))
+            self.assertEqual(self.read(name), series(60))
+
+    def test_on_all_ranks_before_any_returns(self):
+        turn = "open=a:part@0 register@0 put={}@0 close rename_output=part:out@0"
+        lost = " ".join(step + "#0" for step in turn.format("lost").split() * 20)
+        first = " ".join(step + "#0" for step in turn.format("saved").split())
+        self.succeeds(self.model(f"restore copy=out:seen@1#1 {first} save#0 {lost} barrier kill#0",
+                                 "--nodes 2 --max-restarts 1"))
+        self.assertEqual(self.read("seen"), "saved\n")
+
+    def test_a_file_that_all_ranks_have_removed_is_back(self):
+        (self.folder / "out").write_text("input\n")
+        turns = " ".join(f"remove_output=out@{rank}#0 barrier" for rank in (3, 2, 1, 0))
+        self.succeeds(self.model(f"restore save#0 {turns} kill#0",
+                                 "--ranks-per-node 4 --max-restarts 1"))
+        self.assertEqual(self.read(), "input\n")
+        self.assertEqual(len(list(self.folder.glob(".landfall/.moves/*-*"))), 1)
+
+    def test_a_reader_follows_the_new_inode(self):
+        self.succeeds(self.model("restore open=a:out register put=1 save put=lost unfinished",
+                                 WITH_FOLDER))
+        shutil.rmtree(self.folder / ".landfall")  # So its last writer may be alive.
+        self.succeeds(self.model("open_reader=out restore open=a:out register put=2 close "
+                                 "copy_reader=seen", WITH_FOLDER))
+        self.assertEqual(self.read("seen"), "1\n2\n")
+
+    def test_a_file_that_was_uncut_is_cut_only_to_where_appending_began(self):
+        self.gives("restore open=uncut:out#0 register#0 put=1#0 close save#0 kill#0 "
+                   "open=a:out register put=2 flush kill#1", "1\n2\n", restarts=2)
+
+    def test_an_uncut_file_may_have_been_trimmed(self):
+        self.gives("restore open=uncut:out register put=1#0 put=room#0 save#0 trim=2#0 kill#0",
+                   "1\n")
+
+    def test_behind_a_link_to_a_file_that_is_not_made_yet(self):
+        (self.folder / "out").symlink_to("target")
+        self.gives("restore register=out open=a:out#0 put=1#0 close save#0 open=a:out put=2 close "
+                   "kill#0", "1\n2\n", "target")
+
+    def test_in_a_file_of_all_ranks_that_one_has_registered(self):
+        self.succeeds(self.model(
+            "register=out@0 waive=out@1 restore open=fd:out register@0 barrier put=1#0 save#0 "
+            "put=2 barrier kill@1#0 save", "--nodes 2 --max-restarts 1"))
+        self.assertEqual(self.read(), "1\n1\n2\n2\n")
+
+    def test_what_cannot_be_undone_is_refused(self):
+        self.is_refused("restore open=FILE_at_start:out register put=1 save open=FILE_at_start:out "
+                        "register put=2 put=3 save", "/out overwritten")
+        (self.folder / "sea.nc").write_bytes(b"\x89HDF\r\n\x1a\n")
+        self.is_refused("restore open=uncut:sea.nc register", "an HDF5 or NetCDF-4 file")
+
+    def test_removed_files_are_freed_across_short_shifts(self):
+        for shift in range(4):
+            self.succeeds(self.model(f"restore touch={shift} remove_output={shift} save unfinished",
+                                     WITH_FOLDER))
+        self.assertEqual(len(list(self.folder.glob(".landfall/.removed-*"))), 2)
 
 
 class OtherUsers(OutputTest):

@@ -116,12 +116,9 @@ class Output(NamedTest):
         self.assert_whole(1, "4", "cut=1 restore open=series@2 write=2@2")
         self.assertEqual((self.folder / "series").read_text(), "1\n2\n")
 
-    def test_so_does_that_which_other_ranks_have_begun_since(self):
+    def test_that_which_other_ranks_have_begun_since_is_undone_by_fewer(self):
         self.run_grid("3", "restore save=1 open=series@2 write=lost@2")
-        job = self.launch(f"--ranks-per-node 2 --checkpoint-dir {self.dir}", GRID, "restore",
-                          "barrier")
-        self.fails(job, "one of 3 began output files", "Start 3 ranks")
-        self.assert_whole(1, "4", "restore open=series@2 write=2@2")
+        self.assert_whole(1, "2", "restore open=series@1 write=2@1")
         self.assertEqual((self.folder / "series").read_text(), "2\n")
 
 
