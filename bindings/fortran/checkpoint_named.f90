@@ -1,11 +1,11 @@
 ! Checkpoints that restore on any number of ranks:
 ! [lf_named("u", lf_grid_array(u), grid), lf_named("time", lf_array(time))].
-module landfall2_checkpoint_named
+module landfall3_checkpoint_named
   use landfall2_c_api
   use landfall2_status
   use landfall2_job
   use landfall2_flush_units
-  use landfall2_grids, only: lf_decomposition, lf_grid_array, c_grid_array, stored, to_c
+  use landfall3_grids, only: lf_decomposition, lf_grid_array, c_grid_array, stored, to_c, extents_of
   use landfall2_output_unit, only: note_checkpoint
   use landfall3_checkpoint, only: lf_array, c_array, c_form, places_of, forms_of, one_status, &
     note_fortran_caller
@@ -109,13 +109,17 @@ contains
         if (arrays(i)%has_grid) then
           described(i)%decomposition = arrays(i)%grid%handle
           status = to_c(arrays(i)%box, label, arrays(i)%grid, described(i)%array, rooms(i)%storage)
+          associate (extents => extents_of(arrays(i)%box), form => rooms(i)%form(1))
+            form = c_form(c_null_ptr, merge(size(extents), 0, described(i)%array%bytes /= 0), 0)
+            form%extents(:size(extents)) = extents
+          end associate
         else
           status = one_status(arrays(i)%whole, label)
           place = places_of([arrays(i)%whole])
           rooms(i)%form = forms_of([arrays(i)%whole])
           described(i)%array = c_grid_array(place(1)%data, place(1)%bytes, 0)
-          described(i)%form = c_loc(rooms(i)%form)
         end if
+        described(i)%form = c_loc(rooms(i)%form)
       end block
       if (status /= LF_OK) return
     end do

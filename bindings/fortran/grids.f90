@@ -1,6 +1,6 @@
 ! Decompositions, transposes and halos. Cells count from 1 and the first dimension runs fastest, so
 ! every list is reversed on its way to C.
-module landfall2_grids
+module landfall3_grids
   use landfall2_c_api
   use landfall2_status
   use landfall2_job
@@ -10,9 +10,10 @@ module landfall2_grids
   public :: lf_decomposition, lf_decompose, lf_decompose_evenly, lf_decomposition_box
   public :: lf_decomposition_free, lf_grid_array, lf_plan_transpose, lf_halo, lf_plan_halo
   public :: lf_halo_run, lf_halo_release, lf_halo_start, lf_halo_test, lf_halo_wait, lf_halo_free
-  public :: grid_array_of, to_c, c_grid_array, stored  ! For the other inner modules.
+  public :: grid_array_of, to_c, c_grid_array, stored, extents_of  ! For the other inner modules.
 
   integer, parameter :: MOST = 4
+  integer(c_int64_t), parameter :: NO_LAYERS = huge(0_c_int64_t)  ! LF_NO_LAYERS of C.
 
   type :: lf_decomposition
     type(c_ptr) :: handle = c_null_ptr  ! The C API's lf_decomposition*.
@@ -26,8 +27,9 @@ module landfall2_grids
     ! If no function lf_grid_array takes an argument, gfortran's error names this component.
     logical :: give_a_target_array_of_numbers_or_lf_bytes = .true.
     type(memory) :: view
-    integer :: rank = 0
+    integer :: rank = -1  ! Bytes may have none.
     integer(c_int64_t) :: extents(15) = 0
+    integer :: lower(MOST) = 1
     ! Their sizes are -1 if they were not given.
     integer :: margins_size = -1, order_size = -1
     integer :: margins(MOST) = 0, order(MOST) = [1, 2, 3, 4]
@@ -36,7 +38,9 @@ module landfall2_grids
   type :: lf_halo
     type(c_ptr) :: handle = c_null_ptr
     type(c_ptr), private :: job = c_null_ptr
-    type(lf_grid_array), allocatable, private :: forms(:)  ! Unless the box is empty.
+    ! Unless the box is empty. They have their margins, whether or not those were given.
+    type(lf_grid_array), allocatable, private :: forms(:)
+    integer, private :: first(MOST) = 0  ! Of the box.
   end type
 
   type, bind(c) :: c_grid_array
@@ -52,6 +56,7 @@ module landfall2_grids
   ! What a c_grid_array points to.
   type :: stored
     integer(c_int64_t) :: margins_after(MOST) = 0, order(MOST) = 0
+    character(21, c_char) :: tag = ""
   end type
 
   type, bind(c) :: c_halo_options
@@ -254,16 +259,13 @@ contains
     if (view%flaw == SOUND .and. .not. view%contiguous) array%view%flaw = STRIDED
     if (present(extents)) then
       array%rank = min(size(extents), size(array%extents))
-      array%extents(:array%rank) = extents(:array%rank)
-    else
-      array%rank = int(view%place%dimensions)
-      array%extents(:array%rank) = view%place%extents(array%rank:1:-1)
+      array%extents(:array%rank) = max(extents(:array%rank), 0_c_int64_t)
     end if
+    if (present(lower)) array%lower(:min(size(lower), MOST)) = lower(:min(size(lower), MOST))
     if (present(first)) then
       array%margins_size = size(first)
-      do d = 1, min(size(first), MOST, array%rank)
-        array%margins(d) = first(d) - 1
-        if (present(lower)) array%margins(d) = first(d) - lower(d)
+      do d = 1, min(size(first), MOST)
+        array%margins(d) = first(d) - array%lower(d)
       end do
     end if
     if (present(order)) then
@@ -272,15 +274,33 @@ contains
     end if
   end function
 
-  ! Works out the margins and layers from the array's extents. `described` points into `room`.
-  integer(c_int) function to_c(array, name, grid, described, room) result(status)
+  ! The slowest first, as C has them.
+  function extents_of(array) result(extents)
+    type(lf_grid_array), intent(in) :: array
+    integer(c_int64_t) :: extents(max(array%rank, 0))
+
+    extents = array%extents(array%rank:1:-1)
+  end function
+
+  ! Whether bounds from `lower`, which count globally or locally, put so many cells before a box.
+  elemental logical function shows_margin(lower, box_first, margin)
+    integer, intent(in) :: lower, box_first, margin
+
+    shows_margin = lower + margin == box_first .or. lower + margin == 1
+  end function
+
+  ! Works out the margins and layers from the array's bounds. `described` points into `room`. With
+  ! `widths`, an array that counts from 1 may also have just the room for them.
+  integer(c_int) function to_c(array, name, grid, described, room, widths) result(status)
     type(lf_grid_array), intent(in) :: array
     character(*), intent(in) :: name
     type(lf_decomposition), intent(in) :: grid
     type(c_grid_array), intent(out) :: described
     type(stored), intent(out), target :: room
-    integer(c_int64_t) :: offset(MOST), count(MOST), spare, before
+    integer, intent(in), optional :: widths(:)
+    integer(c_int64_t) :: offset(MOST), count(MOST), spare, before, layers
     integer :: n, d, axis, order(MOST)
+    logical :: is_settled
     character(200) :: complaint
 
     n = grid%dimensions
@@ -295,8 +315,10 @@ contains
     if (array%rank < n) status = rejected(name // " has fewer dimensions than the grid")
     if (status /= LF_OK) return
 
+    layers = 1
+    if (count(1) /= 0) layers = product(array%extents(n + 1:array%rank))
     described = c_grid_array(array%view%address, array%view%bytes, array%view%element_bytes, &
-      array%view%tag, 0, c_loc(room%margins_after), product(array%extents(n + 1:array%rank)), &
+      array%view%tag, 0, c_loc(room%margins_after), merge(layers, NO_LAYERS, layers /= 0), &
       c_loc(room%order))
     do d = 1, n
       axis = n + 1 - order(d)
@@ -306,13 +328,16 @@ contains
       before = merge(int(array%margins(d), c_int64_t), spare / 2, array%margins_size >= 0)
       described%margins(axis) = before
       room%margins_after(axis) = spare - before
+      is_settled = shows_margin(array%lower(d), int(offset(axis)) + 1, int(before))
+      if (present(widths) .and. array%lower(d) == 1) is_settled = is_settled .or. before == widths(order(d))
+      is_settled = array%margins_size >= 0 .or. (is_settled .or. spare == 0) .and. 2 * before == spare
       write (complaint, "(a, i0, a, i0, a, i0, a)") " has ", array%extents(d), &
         " elements in dimension ", d, ", and this rank's box has ", count(axis), " cells there"
       if (before < 0 .or. before > spare) then
         status = rejected(name // trim(complaint) // ", which do not fit")
-      else if (array%margins_size < 0 .and. 2 * before /= spare) then
-        status = rejected(name // trim(complaint) // ". For unequal margins, give lf_grid_array " // &
-          "the subscripts of the box's first cell, as in first=[1, 1]")
+      else if (.not. is_settled) then
+        status = rejected(name // trim(complaint) // ", and its bounds do not show equal margins. " // &
+          "Give lf_grid_array the subscripts of the box's first cell, as in first=[1, 1]")
       end if
     end do
   end function
@@ -330,6 +355,24 @@ contains
       "like, or give lf_grid_array(lf_bytes(c_loc(a), c_sizeof(a(1, 1)), size(a)), shape(a))")
   end function
 
+  ! As they do if one array only joins neighbouring dimensions of the other's layers.
+  logical function have_layers_in_one_order(one, other, n) result(have)
+    type(lf_grid_array), intent(in) :: one, other
+    integer, intent(in) :: n
+
+    have = joins(one, other) .or. joins(other, one)
+
+  contains
+
+    logical function joins(coarse, fine)
+      type(lf_grid_array), intent(in) :: coarse, fine
+      integer :: c, f
+
+      joins = all([(any([(product(coarse%extents(n + 1:c)) == product(fine%extents(n + 1:f)), &
+        f = n, fine%rank)]), c = n, coarse%rank)])
+    end function
+  end function
+
   subroutine lf_plan_transpose(from, source, to, destination, plan, stat)
     type(lf_decomposition), intent(in) :: from, to
     type(lf_grid_array), intent(in) :: source, destination
@@ -341,10 +384,38 @@ contains
 
     status = to_c(source, "source", from, sent, rooms(1))
     if (status == LF_OK) status = to_c(destination, "destination", to, received, rooms(2))
+    if (status == LF_OK .and. sent%layers == received%layers .and. sent%layers > 1) then
+      if (.not. have_layers_in_one_order(source, destination, from%dimensions)) then
+        status = rejected("source and destination differ in the shape of their layers")
+      end if
+    end if
     if (status == LF_OK) status = lasting_status(source, "source", from%job)
     if (status == LF_OK) status = lasting_status(destination, "destination", to%job)
     if (status == LF_OK) status = c_plan_transpose(from%handle, sent, to%handle, received, plan%handle)
     call conclude("lf_plan_transpose", status, stat)
+  end subroutine
+
+  ! C knows only how many layers there are. Members compare tags, so their shape goes there.
+  subroutine tag_with_layers(array, n, described, room)
+    type(lf_grid_array), intent(in) :: array
+    integer, intent(in) :: n
+    type(c_grid_array), intent(inout) :: described
+    type(stored), intent(inout), target :: room
+    character(kind=c_char), pointer :: tag(:)
+    integer(c_int64_t) :: hash
+    integer :: d
+
+    if (described%bytes == 0 .or. count(array%extents(n + 1:) > 1) < 2) return
+    hash = 0
+    do d = n + 1, array%rank
+      if (array%extents(d) > 1) hash = mod(4099 * hash + array%extents(d), 16777213_c_int64_t)
+    end do
+    write (room%tag, "(z6.6, a)") hash, c_null_char
+    if (c_associated(described%tag)) then
+      call c_f_pointer(described%tag, tag, [c_strlen(described%tag)])
+      write (room%tag(7:), "(*(a))") tag, c_null_char
+    end if
+    described%tag = c_loc(room%tag)
   end subroutine
 
   function name_of(index)
@@ -374,11 +445,18 @@ contains
     integer :: i, n
 
     n = grid%dimensions
-    status = LF_OK
-    do i = 1, size(arrays)
-      if (status == LF_OK) status = to_c(arrays(i), name_of(i), grid, described(i), rooms(i))
-    end do
+    count = 0
+    status = c_box(grid%handle, grid%member, offset, count)
     if (status == LF_OK) status = length_status("widths", size(widths), n)
+    do i = 1, size(arrays)
+      if (status /= LF_OK) exit
+      if (present(widths_after)) then
+        status = to_c(arrays(i), name_of(i), grid, described(i), rooms(i))
+      else
+        status = to_c(arrays(i), name_of(i), grid, described(i), rooms(i), widths)
+      end if
+      if (status == LF_OK) call tag_with_layers(arrays(i), n, described(i), rooms(i))
+    end do
     if (status == LF_OK) options%widths(:n) = reversed(widths)
     if (status == LF_OK .and. present(widths_after)) then
       status = length_status("widths_after", size(widths_after), n)
@@ -393,10 +471,14 @@ contains
     if (status == LF_OK) then
       status = c_plan_halo(grid%handle, described, size(arrays, kind=c_size_t), options, halo%handle)
     end if
-    if (status == LF_OK) status = c_box(grid%handle, grid%member, offset, count)
-    if (status == LF_OK) then
-      halo%job = grid%job
-      if (count(1) /= 0) halo%forms = arrays
+    if (status == LF_OK) halo%job = grid%job
+    if (status == LF_OK .and. count(1) /= 0) then
+      halo%first(:n) = int(offset(n:1:-1)) + 1
+      halo%forms = arrays
+      do i = 1, size(arrays)
+        halo%forms(i)%margins_size = n
+        halo%forms(i)%margins(:n) = int(described(i)%margins(n + 1 - arrays(i)%order(:n)))
+      end do
     end if
     call conclude("lf_plan_halo", status, stat)
   end subroutine
@@ -414,7 +496,7 @@ contains
       if (arrays(i)%view%flaw /= SOUND) then
         status = flaw_status(arrays(i)%view%flaw, name_of(i))
       else if (differs(i)) then
-        status = rejected(name_of(i) // " differs in its type, shape, first or order from the " // &
+        status = rejected(name_of(i) // " differs in its type, shape, bounds, first or order from the " // &
           "array that the halo was made for")
       else if (must_last) then
         status = lasting_status(arrays(i), "an array", halo%job)
@@ -430,19 +512,30 @@ contains
 
       differs = .false.
       if (.not. allocated(halo%forms)) return
-      if (index <= size(halo%forms)) differs = .not. is_stored_like(arrays(index), halo%forms(index))
+      if (index <= size(halo%forms)) differs = .not. is_stored_like(arrays(index), halo%forms(index), halo%first)
     end function
   end function
 
-  ! Of bytes only the size is known, which C compares. A step need not repeat `first` and `order`.
-  logical function is_stored_like(array, form)
+  ! A step need not repeat `first` and `order`, but all that it does say must fit. Of bytes without
+  ! a shape only the size is known, which C compares.
+  logical function is_stored_like(array, form, box_first)
     type(lf_grid_array), intent(in) :: array, form
+    integer, intent(in) :: box_first(MOST)
     character(kind=c_char), pointer :: tag(:), other(:)
+    integer :: n
 
-    is_stored_like = array%view%is_vouched_for .or. form%view%is_vouched_for
+    n = form%margins_size
+    is_stored_like = array%rank < 0
     if (is_stored_like .or. array%rank /= form%rank .or. any(array%extents /= form%extents)) return
-    if (array%margins_size >= 0 .and. form%margins_size >= 0 .and. any(array%margins /= form%margins)) return
     if (array%order_size >= 0 .and. any(array%order /= form%order)) return
+    if (array%margins_size >= 0) then
+      if (array%margins_size /= n .or. any(array%margins /= form%margins)) return
+    else if (.not. all(array%lower(:n) == 1 .or. array%lower(:n) == form%lower(:n) .or. &
+      shows_margin(array%lower(:n), box_first(form%order(:n)), form%margins(:n)))) then
+      return
+    end if
+    is_stored_like = array%view%is_vouched_for .or. form%view%is_vouched_for
+    if (is_stored_like) return
     call c_f_pointer(array%view%tag, tag, [c_strlen(array%view%tag)])
     call c_f_pointer(form%view%tag, other, [c_strlen(form%view%tag)])
     if (size(tag) == size(other)) is_stored_like = all(tag == other)

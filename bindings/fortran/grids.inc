@@ -14,7 +14,7 @@ type(lf_grid_array) function describe_on_grid(array, first, order) result(descri
   VARIABLE(array)
   integer, intent(in), optional :: first(:), order(:)
 
-  described = grid_array_of(view(array), lower=lbound(array), first=first, order=order)
+  described = grid_array_of(view(array), shape(array, c_int64_t), lbound(array), first, order)
 end function
 #endif
 
@@ -23,5 +23,9 @@ subroutine run_halo(halo, array, stat)
   OUTPUT(array)
   integer, intent(out), optional :: stat
 
+#ifdef BYTES
   call lf_halo_run(halo, [grid_array_of(view(array))], stat)
+#else
+  call lf_halo_run(halo, [grid_array_of(view(array), shape(array, c_int64_t))], stat)
+#endif
 end subroutine

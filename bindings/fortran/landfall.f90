@@ -16,10 +16,10 @@ module landfall
   use landfall2_memory, only: lf_bytes
   use landfall3_checkpoint, only: lf_array, lf_checkpoint, lf_restore, lf_saved_sizes
   use landfall2_checkpoint_disk
-  use landfall2_checkpoint_named
+  use landfall3_checkpoint_named
   use landfall2_checkpoint_hooks
   use landfall2_output
-  use landfall2_grids, only: lf_decomposition, lf_decompose, lf_decompose_evenly, &
+  use landfall3_grids, only: lf_decomposition, lf_decompose, lf_decompose_evenly, &
     lf_decomposition_box, lf_decomposition_free, lf_grid_array, lf_plan_transpose, lf_halo, &
     lf_plan_halo, lf_halo_run, lf_halo_release, lf_halo_start, lf_halo_test, lf_halo_wait, lf_halo_free
   use landfall2_located

@@ -7,7 +7,7 @@ use landfall2_status
 use landfall2_job
 use landfall2_memory
 use landfall2_exchange
-use landfall2_grids, only: lf_grid_array, grid_array_of, lf_halo, lf_halo_run
+use landfall3_grids, only: lf_grid_array, grid_array_of, lf_halo, lf_halo_run
 use landfall3_checkpoint, only: lf_array, array_of
 implicit none
 private

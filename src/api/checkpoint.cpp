@@ -32,7 +32,9 @@ void check_unclaimed(Session& session, const GivenParts& given, Operation operat
     const GivenPart& each = given[index];
     if (each.part.bytes == 0 || !claims.needs(extent_of(each.array))) continue;
     const std::string subject = fmt::format("{}: {}", to_string(operation), label_of(given, index));
-    const Side side{{0, 1, {0, each.array.size()}, 0}, {}, each.cells};
+    Side side{{0, 1, {0, each.array.size()}, 0}, {}, Packing(each.part.element_bytes)};
+    if (each.stored && operation == Operation::checkpoint)
+      side.packing.add(each.stored->section(each.part.box));
     const Footprint cells(side, each.array.data());
     operation == Operation::restore ? claims.check_write(cells, subject)
                                     : claims.check_read(cells, subject);

@@ -74,10 +74,13 @@ class Checkpoints {
   std::optional<Reading> share_out(const Offer& offer);
   /// Sets `loss_`, and ends the job unless the disk may yet have a checkpoint.
   void note_lost_pieces(std::uint64_t step, const std::vector<int>& ranks);
-  /// Makes this rank's piece anew, commits that, and hands it out. `root` has the arrays without a
-  /// decomposition for all ranks, or is -1 if each has its own.
-  void reshape(std::uint64_t step, Reshaping& reshaping, int root, const SavedOutput& output,
-               GivenParts& given);
+  /// Works out which cells go where. Throws if a rank wants one that nobody saved.
+  void plan_moves(std::uint64_t step, Reshaping& reshaping);
+  /// Sends them from the spare room's `kept` to its `own`.
+  /// `root` has the arrays without a decomposition for all ranks, or is -1 if each has its own.
+  void move_cells(std::uint64_t step, const Reshaping& reshaping, int root);
+  /// Makes this rank's piece anew, with all that was saved, and commits it.
+  HeldPiece remake(std::uint64_t step, Reshaping& reshaping, int root, const SavedOutput& output);
   /// Ends the job, since a checkpoint that was confirmed is nowhere to be had.
   [[noreturn]] void give_up() const;
   /// Brings each rank that lacks its own piece the other copy, into the spare room. If there is
@@ -102,8 +105,9 @@ class Checkpoints {
   HeldPiece commit_new(std::uint64_t step, const CheckpointPiece& own,
                        const std::vector<CheckpointPiece>& theirs);
   void commit(Offer checkpoint);
-  /// Fills the arrays from a checkpoint that is committed.
-  void hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step);
+  /// Fills the arrays from a checkpoint that is committed, and their boxes from what has `moved`.
+  void hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step,
+                const Reshaping* moved = nullptr);
   /// No rank returns before all files are as at the checkpoint. A failure ends the job.
   void restore_output(std::optional<std::uint64_t> step, const Fields& fields);
 

@@ -79,7 +79,7 @@ void Checkpoints::share_layers(GivenParts& given) {
   for (GivenPart& each : given) {
     if (!each.has_idle_ranks) continue;
     const std::uint64_t layers = parts.emplace_back(&each.part)->layers;
-    ranges.insert(ranges.end(), {layers, layers != 0 ? ~layers : 0});
+    ranges.insert(ranges.end(), {layers, each.part.box.cells() != 0 ? ~layers : 0});
   }
   vote_on_maxima(job_, ranges);
   for (std::size_t at = 0; at < parts.size(); ++at) {

@@ -72,16 +72,12 @@ bool Checkpoints::restore_on_same_ranks(const Offer& offer, GivenParts& given) {
     manifest = read_manifest(image);
     manifest.parts = match_parts(manifest.parts, given);
   });
-  const auto has_its_box = [](const Part& saved, const GivenPart& each) {
-    return saved.box == each.part.box;
-  };
-  if (has_boxes && agree(offer.step, !std::ranges::equal(manifest.parts, given, has_its_box))) {
-    std::vector<int> readers(ranks);
-    std::iota(readers.begin(), readers.end(), 0);
-    Reshaping reshaping(given, ranks, std::move(readers));
-    reshaping.add_source(image, std::move(manifest.parts));
-    reshape(offer.step, reshaping, -1, manifest.output, given);
-    return true;
+  // The checkpoint stays as it is, whichever of its cells are wanted.
+  std::optional<Reshaping> reshaping;
+  if (has_boxes && agree(offer.step, !std::ranges::equal(manifest.parts, given, lies_as_saved))) {
+    reshaping.emplace(given, job_.rank(), ranks, Reshaping::Goal::arrays);
+    reshaping->add_source(image, manifest.parts);
+    plan_moves(offer.step, *reshaping);
   }
   const bool sends = is_missing[ranks + job_.rank()] != 0;
   attempt([&] {
@@ -96,7 +92,13 @@ bool Checkpoints::restore_on_same_ranks(const Offer& offer, GivenParts& given) {
   std::ranges::move(replicate(sent, theirs), std::back_inserter(rebuilt.pieces));
   rebuilt.pieces.push_back(image);
   commit(std::move(rebuilt));
-  hand_out(image, given, offer.step);
+  if (reshaping) {
+    reshaping->add_source(image, std::move(manifest.parts));
+    vacate_spare();
+    spare().is_laid_out = false;
+    move_cells(offer.step, *reshaping, -1);
+  }
+  hand_out(image, given, offer.step, reshaping ? &*reshaping : nullptr);
   return true;
 }
 
@@ -146,7 +148,7 @@ bool Checkpoints::restore_on_other_ranks(const Offer& offer, GivenParts& given) 
   const std::optional<Reading> reading = share_out(offer);
   if (!reading) return false;
   const int root = reading->readers[0];
-  Reshaping reshaping(given, job_.size(), reading->readers);
+  Reshaping reshaping(given, job_.rank(), job_.size(), Reshaping::Goal::new_pieces);
   attempt([&] {
     if (!are_all_named(given)) {
       throw Error(
@@ -162,36 +164,70 @@ bool Checkpoints::restore_on_other_ranks(const Offer& offer, GivenParts& given) 
   broadcast(output, root);
   // The first field tells of the run, and the rest of rank 0's own files.
   if (job_.rank() != 0 && !output.empty()) output = pack({unpack(output).front()});
-  reshape(offer.step, reshaping, root, {output}, given);
+  hand_out(remake(offer.step, reshaping, root, {output}), given, offer.step);
   return true;
 }
 
-void Checkpoints::reshape(std::uint64_t step, Reshaping& reshaping, int root,
-                          const SavedOutput& output, GivenParts& given) {
-  Counts layouts = reshaping.list_layouts();
-  take_maxima(layouts);
-  Counts boxes = reshaping.list_boxes(layouts);
-  take_maxima(boxes);
-  // New memory costs more than copies, so the cells pass through the two areas of the next piece.
+void Checkpoints::plan_moves(std::uint64_t step, Reshaping& reshaping) {
+  using Transfer = Reshaping::Transfer;
+  Counts arrays = reshaping.list_arrays();
+  take_maxima(arrays);
+  Counts margins = reshaping.list_margins(arrays);
+  take_maxima(margins);
+  const std::span<const Transfer> sent = reshaping.plan(margins);
+  Counts to(job_.size());
+  Counts from(job_.size());
+  for (const Transfer& each : sent) ++to[each.peer];
+  run(make_exchange(Pattern::alltoall, to, from));
+  std::vector<Transfer> received(std::reduce(from.begin(), from.end()));
+  run(make_exchange(Pattern::alltoallv, sent, received, 0, {to}, {from}));
+  auto next = received.begin();
+  for (int rank = 0; rank < job_.size(); ++rank) {
+    for (std::uint64_t left = from[rank]; left > 0; --left) next++->peer = rank;
+  }
+  attempt([&] { reshaping.expect(std::move(received)); });
+  agree(step);
+}
+
+/// New memory costs more than copies, so the cells pass through the two areas of the next piece.
+void Checkpoints::move_cells(std::uint64_t step, const Reshaping& reshaping, int root) {
   Area& room = spare().kept;
-  Area& image = spare().own;
-  const CheckpointPiece own{.rank = job_.rank(), .bytes = sealed_size(given, output)};
+  Area& received = spare().own;
+  const Counts to = reshaping.to();
+  const Counts from = reshaping.from();
   attempt([&] {
-    reshaping.plan(boxes);
     room.resize(reshaping.room_bytes());
     reshaping.pack(room.bytes(), check_);
-    image.resize(own.bytes);  // A source may have lain there.
+    received.resize(std::reduce(from.begin(), from.end()));
   });
   agree(step);
   const std::span plain = room.bytes().first(reshaping.plain_bytes());
   if (root >= 0) run(make_exchange(Pattern::broadcast, plain, plain, root));
-  run(make_exchange(Pattern::alltoallv, room.bytes().subspan(plain.size()), image.bytes(), 0,
-                    {reshaping.to()}, {reshaping.from()}));
-  write_sealed_image(reshaping.unpack(image.bytes(), room.bytes(), check_), output, image.bytes(),
-                     check_);
+  run(make_exchange(Pattern::alltoallv, room.bytes().subspan(plain.size()), received.bytes(), 0,
+                    {to}, {from}));
+}
+
+HeldPiece Checkpoints::remake(std::uint64_t step, Reshaping& reshaping, int root,
+                              const SavedOutput& output) {
+  plan_moves(step, reshaping);
+  Area& room = spare().kept;
+  Area& image = spare().own;
+  GivenParts parts;
+  CheckpointPiece own{.rank = job_.rank()};
+  attempt([&] {
+    room.resize(reshaping.room_bytes());
+    parts = reshaping.new_parts(room.bytes());
+    own.bytes = sealed_size(parts, output);
+    const Counts from = reshaping.from();
+    image.resize(std::max(own.bytes, std::reduce(from.begin(), from.end())));
+  });
+  move_cells(step, reshaping, root);
+  reshaping.fill_new_parts(image.bytes(), room.bytes(), check_);
+  image.resize(own.bytes);
+  write_sealed_image(parts, output, image.bytes(), check_);
   const std::vector<CheckpointPiece> theirs = announce(own, keepers_, wards_);
   make_room(step, own.bytes, theirs, false);
-  hand_out(commit_new(step, own, theirs), given, step);
+  return commit_new(step, own, theirs);
 }
 
 void Checkpoints::restore_output(std::optional<std::uint64_t> step, const Fields& fields) {
@@ -210,7 +246,8 @@ void Checkpoints::restore_output(std::optional<std::uint64_t> step, const Fields
   together([&] { outputs_.cut_files(); });
 }
 
-void Checkpoints::hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step) {
+void Checkpoints::hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step,
+                           const Reshaping* moved) {
   // The files come first, since an error leaves the arrays as they are.
   Fields output;
   attempt([&] {
@@ -222,7 +259,8 @@ void Checkpoints::hand_out(const HeldPiece& image, GivenParts& given, std::uint6
   restore_output(step, output);
   attempt([&] {
     const Manifest manifest = read_manifest(image);
-    read_parts(image, match_parts(manifest.parts, given), given);
+    if (moved != nullptr) moved->fill_arrays(spare().own.bytes());
+    read_parts(image, match_parts(manifest.parts, given), given, moved == nullptr);
   });
   const bool is_whole = !error_;
   try {
@@ -255,7 +293,7 @@ std::vector<std::size_t> Checkpoints::saved_sizes() {
   take_maxima(is_missing);
   if (!fetch_missing(*offer, is_missing, own)) return saved_sizes();
   for (const Part& part : read_manifest(own.value_or(HeldPiece{})).parts)
-    sizes.push_back(part.bytes);
+    sizes.push_back(part.own_bytes());
   return sizes;
 }
 

@@ -65,6 +65,14 @@ std::vector<std::byte> encode_name(const Part& part) {
     for (const Indices* each : {&part.shape, &part.box.first, &part.box.count})
       put(bytes, (*each)[d]);
   }
+  if (part.patches.empty()) return bytes;
+  put(bytes, part.patches.size());
+  for (const Patch& patch : part.patches) {
+    put(bytes, patch.sides);
+    for (int d = 0; d < part.shape.size(); ++d) {
+      for (const Indices* each : {&patch.cells.first, &patch.cells.count}) put(bytes, (*each)[d]);
+    }
+  }
   return bytes;
 }
 
@@ -77,6 +85,13 @@ void decode_name(Bytes bytes, Part& part) {
   for (Bytes dimensions = take_block(bytes); !dimensions.empty();) {
     for (Indices* each : {&part.shape, &part.box.first, &part.box.count})
       each->push_back(static_cast<std::int64_t>(take_number(dimensions)));
+  }
+  for (auto left = take_number(bytes); left > 0 && !bytes.empty(); --left) {
+    Patch& patch = part.patches.emplace_back(Patch{{}, take_number(bytes)});
+    for (int d = 0; d < part.shape.size(); ++d) {
+      for (Indices* each : {&patch.cells.first, &patch.cells.count})
+        each->push_back(static_cast<std::int64_t>(take_number(bytes)));
+    }
   }
 }
 
@@ -181,7 +196,9 @@ Manifest read_manifest(const HeldPiece& image) {
   Manifest manifest;
   std::uint64_t end = header_size(count);
   for (const std::uint64_t bytes : sizes)
-    manifest.parts.push_back({.bytes = bytes, .offset = std::exchange(end, end + bytes)});
+    manifest.parts.push_back({.bytes = bytes,
+                              .place = manifest.parts.size(),
+                              .offset = std::exchange(end, end + bytes)});
   std::vector<std::byte> tail(image.piece.bytes - end);
   read(image, end, tail);
   Bytes rest = tail;
@@ -195,17 +212,25 @@ Manifest read_manifest(const HeldPiece& image) {
   return manifest;
 }
 
-void read_parts(const HeldPiece& image, const std::vector<Part>& saved, const GivenParts& given) {
+void read_parts(const HeldPiece& image, const std::vector<Part>& saved, const GivenParts& given,
+                bool with_boxes) {
   std::vector<std::byte> buffer(kSlice);
-  for (std::size_t index = 0; index < given.size(); ++index) {
+  const auto read_range = [&](std::size_t index, std::uint64_t at, std::uint64_t end) {
     const GivenPart& each = given[index];
-    if (each.cells.empty()) read(image, saved[index].offset, each.array.first(each.part.bytes));
-    for (std::uint64_t at = 0; at < each.cells.bytes(); at += kSlice) {
-      const std::span slice(buffer.data(), std::min(kSlice, each.cells.bytes() - at));
+    if (each.part.is_decomposed() && !with_boxes) return;
+    if (each.cells.empty())
+      return read(image, saved[index].offset + at, each.array.subspan(at, end - at));
+    for (; at < end; at += kSlice) {
+      const std::span slice(buffer.data(), std::min(kSlice, end - at));
       read(image, saved[index].offset + at, slice);
       each.cells.unpack(slice, at, each.array.data());
     }
-  }
+  };
+  // Margins first, since one array's box may lie in another's.
+  for (std::size_t index = 0; index < given.size(); ++index)
+    read_range(index, given[index].part.own_bytes(), given[index].part.bytes);
+  for (std::size_t index = 0; index < given.size(); ++index)
+    read_range(index, 0, given[index].part.own_bytes());
 }
 
 }  // namespace landfall

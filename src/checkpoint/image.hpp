@@ -38,7 +38,9 @@ bool is_intact(const HeldPiece& image, const LongWork::Check& check);
 // These are for a piece that is intact.
 void copy_piece(const HeldPiece& image, std::span<std::byte> into, const LongWork::Check& check);
 Manifest read_manifest(const HeldPiece& image);
-/// `saved` is as match_parts() gives it, with the boxes of `given`.
-void read_parts(const HeldPiece& image, const std::vector<Part>& saved, const GivenParts& given);
+/// `saved` is as match_parts() gives it. `with_boxes`, each given part lies_as_saved(). Without,
+/// those that have a decomposition are left out.
+void read_parts(const HeldPiece& image, const std::vector<Part>& saved, const GivenParts& given,
+                bool with_boxes);
 
 }  // namespace landfall

@@ -4,13 +4,12 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "base/device_memory.hpp"
 #include "base/hash.hpp"
 #include "checkpoint/disk/format.hpp"
-#include "grid/boxes.hpp"
-#include "grid/stored_box.hpp"
 
 namespace landfall {
 namespace {
@@ -27,22 +26,45 @@ std::uint64_t layout_of(const Decomposition& decomposition) {
   return hash;
 }
 
-/// Leaves the margins out of the part.
-void cut_to_box(GivenPart& given, const ArrayName& name, std::string_view label) {
+/// Those of the array's extents that are its layers', which no decomposition changes.
+std::vector<std::uint64_t> extents_of_layers(std::vector<std::uint64_t> extents, const Part& part) {
+  extents.resize(std::max<std::ptrdiff_t>(std::ssize(extents) - part.shape.size(), 0));
+  const std::uint64_t layers =
+      std::reduce(extents.begin(), extents.end(), std::uint64_t{1}, std::multiplies());
+  if (layers != part.layers) extents.clear();
+  return extents;
+}
+
+/// Puts the box first, and then its margins.
+void place_on_grid(GivenPart& given, const ArrayName& name, std::string_view label) {
   Part& part = given.part;
   given.decomposition = name.decomposition;
   part.shape = name.decomposition->shape();
   part.box = name.decomposition->box();
-  const StoredBox stored(part.box, {given.array, name.element_bytes, {}, name.storage}, label);
+  const StoredBox& stored = given.stored.emplace(
+      part.box, GridArray{given.array, name.element_bytes, {}, name.storage}, label);
   part.layers = part.box.cells() != 0 ? name.storage.layers : 0;
   given.has_idle_ranks = std::ranges::count(name.decomposition->boxes(), 0, &GridBox::cells) > 0;
-  part.form.extents.clear();
-  part.bytes = part.box.cells() * part.cell_bytes();
+  part.form.extents = extents_of_layers(part.form.extents, part);
+  part.bytes = stored.bytes().size();
+  if (part.bytes == 0) return;
+  if (std::vector<std::uint64_t>& extents = given.whole_form.extents; extents.empty()) {
+    extents.push_back(part.layers);
+    for (const std::int64_t d : stored.order())
+      extents.push_back(stored.held().count[static_cast<int>(d)]);
+  }
   Packing cells(name.element_bytes);
-  if (part.bytes == 0 ||
-      cells.add(stored.section(part.box)).value_or(Extent{}).bytes == given.array.size())
-    return;
+  if (cells.add(stored.section(part.box)).value_or(Extent{}).bytes == part.bytes) return;
+  part.patches = cut_around(stored.held(), part.box);
+  for (const Patch& patch : part.patches) cells.add(stored.section(patch.cells));
   given.cells = std::move(cells);
+}
+
+/// 0 for an array that has none, or only one long dimension.
+std::uint64_t hash_of_shape(const Part& part) {
+  std::vector<std::uint64_t> extents = part.form.extents;
+  std::erase(extents, 1);
+  return extents.size() > 1 ? disk::checksum_of(std::as_bytes(std::span(extents))) : 0;
 }
 
 [[noreturn]] void refuse(const std::string& reason) { throw Error(Code::mismatch, reason); }
@@ -53,9 +75,17 @@ std::string describe_spread(const Part& part) {
                      part.layers == 1 ? "" : "s");
 }
 
+bool knows_layers(const Part& part) { return part.layers != 0 || part.box.cells() != 0; }
+
+/// Without a name, a structure may be restored as anything. A name promises its type.
+bool is_other_structure(std::string_view one, std::string_view other) {
+  return one != other && !one.empty() && !other.empty() &&
+         (one.starts_with("struct") || other.starts_with("struct"));
+}
+
 void require_fit(const Part& saved, const Part& given, const std::string& label) {
   if (saved.shape != given.shape ||
-      (saved.layers != given.layers && saved.layers != 0 && given.layers != 0)) {
+      (saved.layers != given.layers && knows_layers(saved) && knows_layers(given))) {
     refuse(fmt::format("passes {} with {}, but saved it with {}", label, describe_spread(given),
                        describe_spread(saved)));
   }
@@ -68,6 +98,8 @@ void require_fit(const Part& saved, const Part& given, const std::string& label)
     refuse(fmt::format("passes elements of {} bytes as {}, but saved elements of {}",
                        given.element_bytes, label, saved.element_bytes));
   }
+  if (is_other_structure(saved.tag, given.tag))
+    refuse(fmt::format("passes {} as {}, but saved {}", given.tag, label, saved.tag));
 }
 
 }  // namespace
@@ -115,12 +147,18 @@ GivenParts describe_arrays(std::string_view call, std::span<const std::span<std:
           "empty box for the others",
           members, ranks));
     }
-    cut_to_box(given, name, subject());
+    place_on_grid(given, name, subject());
     const auto [layout, is_new] = layouts.try_emplace(name.decomposition->boxes().data());
     if (is_new) layout->second = layout_of(*name.decomposition);
     given.part.layout = layout->second;
   }
   return all;
+}
+
+bool lies_as_saved(const Part& saved, const GivenPart& given) {
+  const std::vector<Patch>& patches = given.part.patches;
+  return saved.box == given.part.box &&
+         std::ranges::mismatch(patches, saved.patches).in1 == patches.end();
 }
 
 bool are_all_named(const GivenParts& given) {
@@ -138,10 +176,10 @@ std::vector<Signature> list_signatures(const GivenParts& given, bool with_values
   for (const GivenPart& each : given) {
     const Part& part = each.part;
     if (!part.has_name()) continue;
-    const std::uint64_t form =
-        hash_of(hash_text(part.name), part.form.type.kind, part.form.type.bits, part.layout,
-                each.has_idle_ranks ? 0 : part.layers,
-                part.is_decomposed() ? part.element_bytes : part.bytes);
+    std::uint64_t form = hash_of(hash_text(part.name), part.form.type.kind, part.form.type.bits,
+                                 part.layout, each.has_idle_ranks ? 0 : part.layers,
+                                 part.is_decomposed() ? part.element_bytes : part.bytes);
+    if (!each.has_idle_ranks) form = hash_of(form, hash_of_shape(part));
     const bool has_values = with_values && !part.is_decomposed();
     signatures.push_back({part.name, form, has_values ? disk::checksum_of(each.array) : 0});
   }

@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "checkpoint/array_forms.hpp"
-#include "collective/packing.hpp"
+#include "grid/boxes.hpp"
+#include "grid/stored_box.hpp"
 
 // The arrays that a program gives to a checkpoint or restore, and how they meet the saved ones.
 
@@ -23,8 +24,12 @@ struct Part {
   Indices shape{};
   std::uint64_t layers = 0;
   GridBox box{};
+  /// What follows the box: its margins, and then any cells that the last restore did not want.
+  /// Those that were in a box have no sides.
+  std::vector<Patch> patches{};
   std::uint64_t layout = 0;  ///< Equal for the arrays of one decomposition.
   // Known once it is in an image.
+  std::uint64_t place = 0;
   std::uint64_t offset = 0;
   std::array<std::uint64_t, 2> checksums{};  ///< The image's, up to the part's start and its end.
 
@@ -32,15 +37,18 @@ struct Part {
   bool is_decomposed() const { return !shape.empty(); }
   /// Of one cell in all layers.
   std::uint64_t cell_bytes() const { return element_bytes * layers; }
+  /// Without any patches.
+  std::uint64_t own_bytes() const { return is_decomposed() ? box.cells() * cell_bytes() : bytes; }
 };
 
 /// A part, and where it lies in the program's memory.
 struct GivenPart {
   Part part;
-  std::span<std::byte> array;  ///< With its margins. A checkpoint only reads it.
+  std::span<std::byte> array;  ///< A checkpoint only reads it.
   SavedForm whole_form{};      ///< Of that.
-  Packing cells{};             ///< Empty if the part is all of `array`.
+  Packing cells{};             ///< Empty if the part lies in `array` as in an image.
   const Decomposition* decomposition = nullptr;
+  std::optional<StoredBox> stored{};  ///< With a decomposition.
   /// Some rank has an empty box, and may not know the layers. Its part has 0 until it is told.
   bool has_idle_ranks = false;
 };
@@ -53,6 +61,8 @@ GivenParts describe_arrays(std::string_view call, std::span<const std::span<std:
                            std::span<const ArrayForm> forms, std::span<const ArrayName> names,
                            int ranks);
 
+/// Whether the given part is the beginning of the saved one, so that no cell need move.
+bool lies_as_saved(const Part& saved, const GivenPart& given);
 bool are_all_named(const GivenParts& given);
 /// "array 'u'", or "array 2 of 3"
 std::string label_of(const GivenParts& given, std::size_t index);

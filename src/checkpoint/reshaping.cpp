@@ -7,19 +7,15 @@
 #include <numeric>
 
 #include "base/mapping.hpp"
-#include "grid/boxes.hpp"
-#include "grid/stored_box.hpp"
 
 namespace landfall {
 namespace {
 
-/// Calls `copy` with the place of `cells` in `part`, for each stretch of their packed bytes.
-void for_each_stretch(const Part& part, std::span<std::byte> bytes, const GridBox& cells,
+/// Calls `copy` with the place of `cells` in `stored`, for each stretch of their packed bytes.
+void for_each_stretch(const StoredBox& stored, std::uint64_t element_bytes, const GridBox& cells,
                       LongWork& work, const auto& copy) {
-  const GridStorage storage{.layers = static_cast<std::int64_t>(part.layers)};
-  Packing packing(part.element_bytes);
-  packing.add(
-      StoredBox(part.box, {bytes, part.element_bytes, {}, storage}, part.name).section(cells));
+  Packing packing(element_bytes);
+  packing.add(stored.section(cells));
   for (std::uint64_t at = 0; at < packing.bytes(); at += LongWork::kBytesBetweenChecks) {
     const std::uint64_t count = std::min(LongWork::kBytesBetweenChecks, packing.bytes() - at);
     copy(packing, at, count);
@@ -27,13 +23,34 @@ void for_each_stretch(const Part& part, std::span<std::byte> bytes, const GridBo
   }
 }
 
+/// Before and after the box, for each dimension.
+Reshaping::Numbers margins_of(const GivenPart& given) {
+  Reshaping::Numbers margins;
+  const GridBox& box = given.part.box;
+  for (int d = 0; given.stored && d < box.count.size(); ++d) {
+    const GridBox& held = given.stored->held();
+    const std::int64_t before = box.first[d] - held.first[d];
+    margins.push_back(before);
+    margins.push_back(held.count[d] - box.count[d] - before);
+  }
+  return margins;
+}
+
+/// A box that stays gets its own margins back. Otherwise a cell comes from the box that had it, or
+/// else from a margin that faces its box, since a program keeps those up sooner than corners.
+int priority_of(const Patch& patch, const GridBox& saved, const GridBox& wanted) {
+  constexpr int kOfBoxes = 2 * kMaxDimensions;
+  if (patch.sides == 0) return kOfBoxes;
+  if (saved == wanted) return kOfBoxes + 1;
+  return 2 * (kMaxDimensions - static_cast<int>(patch.sides)) + (meet(saved, wanted) ? 1 : 0);
+}
+
 }  // namespace
 
-Reshaping::Reshaping(const GivenParts& wanted, int ranks, std::vector<int> readers)
-    : wanted_(wanted), ranks_(ranks), readers_(std::move(readers)) {
-  for (std::size_t index = 0; index < wanted.size(); ++index) {
-    const Part& part = wanted[index].part;
-    part.is_decomposed() ? decomposed_.push_back(index) : void(plain_bytes_ += part.bytes);
+Reshaping::Reshaping(const GivenParts& wanted, int rank, int ranks, Goal goal)
+    : wanted_(wanted), rank_(rank), ranks_(ranks), goal_(goal) {
+  for (const GivenPart& each : wanted) {
+    if (goal == Goal::new_pieces && !each.part.is_decomposed()) plain_bytes_ += each.part.bytes;
   }
 }
 
@@ -41,74 +58,117 @@ void Reshaping::add_source(const HeldPiece& piece, std::vector<Part> saved) {
   sources_[static_cast<int>(piece.piece.rank)] = {piece, std::move(saved)};
 }
 
-Reshaping::Numbers Reshaping::list_layouts() const {
-  Numbers layouts(decomposed_.size());
-  for (std::size_t at = 0; at < layouts.size() && sources_.contains(0); ++at)
-    layouts[at] = sources_.at(0).saved[decomposed_[at]].layout;
-  return layouts;
+Reshaping::Numbers Reshaping::list_arrays() const {
+  Numbers table;
+  for (std::size_t array = 0; array < wanted_.size(); ++array) {
+    const Part* const saved = sources_.contains(0) ? &sources_.at(0).saved[array] : nullptr;
+    const bool is_new = array == 0 || margins_of(wanted_[array]) != margins_of(wanted_[array - 1]);
+    table.insert(table.end(), {saved != nullptr ? saved->place : 0,
+                               saved != nullptr ? saved->layers : 0, is_new ? 1U : 0U});
+  }
+  return table;
 }
 
-Reshaping::Numbers Reshaping::list_boxes(const Numbers& layouts) {
-  Numbers boxes;
-  std::map<std::uint64_t, std::uint64_t> starts;
-  for (std::size_t at = 0; at < layouts.size(); ++at) {
-    const auto [start, is_new] = starts.try_emplace(layouts[at], boxes.size());
-    tables_.push_back(start->second);
+Reshaping::Numbers Reshaping::list_margins(const Numbers& arrays) {
+  Numbers table;
+  for (const GivenPart& each : wanted_) {
+    const std::uint64_t* const entry = &arrays[3 * arrays_.size()];
+    const bool is_new = entry[2] != 0;
+    arrays_.push_back({entry[0], entry[1], is_new ? table.size() : arrays_.back().margins});
     if (!is_new) continue;
-    const std::size_t each = 2 * wanted_[decomposed_[at]].part.shape.size();
-    boxes.resize(boxes.size() + readers_.size() * each);
-    for (const auto& [piece, source] : sources_) {
-      const GridBox& box = source.saved[decomposed_[at]].box;
-      std::ranges::copy(box.count,
-                        std::ranges::copy(box.first, &boxes[start->second + piece * each]).out);
-    }
+    const Numbers own = margins_of(each);
+    table.resize(table.size() + ranks_ * own.size());
+    std::ranges::copy(own, table.data() + arrays_.back().margins + rank_ * own.size());
   }
-  return boxes;
+  return table;
 }
 
-void Reshaping::plan(const Numbers& boxes) {
-  for (std::size_t at = 0; at < decomposed_.size(); ++at) {
-    const std::size_t array = decomposed_[at];
-    const Part& mine = wanted_[array].part;
-    const Decomposition& decomposition = *wanted_[array].decomposition;
-    for (const auto& [piece, source] : sources_) {
-      for (int member = 0; member < ranks_; ++member) {
-        const GridBox cells = intersection(source.saved[array].box, decomposition.boxes()[member]);
-        if (cells.cells() != 0)
-          sent_.push_back({decomposition.team().world_rank(member), piece, array, cells});
-      }
+std::vector<GridBox> Reshaping::list_held(int array, const Numbers& margins) const {
+  const Decomposition& grid = *wanted_[array].decomposition;
+  const int dimensions = grid.shape().size();
+  std::vector<GridBox> all(grid.boxes().begin(), grid.boxes().end());
+  for (int member = 0; member < ranks_; ++member) {
+    const std::uint64_t* next =
+        &margins[arrays_[array].margins +
+                 std::size_t{2} * dimensions * grid.team().world_rank(member)];
+    for (int d = 0; d < dimensions; ++d, next += 2) {
+      all[member].first[d] -= static_cast<std::int64_t>(next[0]);
+      all[member].count[d] += static_cast<std::int64_t>(next[0] + next[1]);
     }
-    std::int64_t unsaved = mine.box.cells();
-    const std::uint64_t* next = &boxes[tables_[at]];
-    for (int piece = 0; piece < std::ssize(readers_); ++piece) {
-      GridBox saved;
-      for (Indices* indices : {&saved.first, &saved.count}) {
-        while (indices->size() < mine.shape.size())
-          indices->push_back(static_cast<std::int64_t>(*next++));
-      }
-      const GridBox cells = intersection(saved, mine.box);
-      if (cells.cells() != 0) received_.push_back({readers_[piece], piece, array, cells});
-      unsaved -= cells.cells();
+  }
+  return all;
+}
+
+std::span<const Reshaping::Transfer> Reshaping::plan(const Numbers& margins) {
+  for (int array = 0; array < std::ssize(wanted_) && !sources_.empty(); ++array) {
+    if (!wanted_[array].part.is_decomposed()) continue;
+    const std::vector<GridBox> held = list_held(array, margins);
+    for (const auto& [piece, source] : sources_) plan_part(piece, array, held);
+  }
+  std::ranges::stable_sort(sent_, {}, &Transfer::peer);
+  return sent_;
+}
+
+void Reshaping::plan_part(int piece, int array, std::span<const GridBox> held) {
+  const Part& saved = sources_.at(piece).saved[array];
+  const Decomposition& grid = *wanted_[array].decomposition;
+  std::vector<Patch> patches{{saved.box}};
+  patches.insert(patches.end(), saved.patches.begin(), saved.patches.end());
+  std::uint64_t at = 0;
+  for (const Patch& patch : patches) {
+    const auto send = [&](int peer, int priority, const GridBox& cells) {
+      sent_.push_back({peer, piece, array, priority, {cells, patch.sides}, patch, at});
+    };
+    for (int member = 0; member < ranks_; ++member) {
+      if (!meet(patch.cells, held[member])) continue;
+      const GridBox& box = grid.boxes()[member];
+      const GridBox cells = intersection(patch.cells, held[member]);
+      if (patch.sides == 0 || intersection(cells, box) != cells)
+        send(grid.team().world_rank(member), priority_of(patch, saved.box, box), cells);
     }
-    if (unsaved == 0) continue;
+    if (goal_ == Goal::new_pieces) {
+      for (const GridBox& cells :
+           cells_outside(patch.cells, patch.sides == 0 ? grid.boxes() : held))
+        send(rank_, kUnwanted, cells);
+    }
+    at += patch.cells.cells() * saved.cell_bytes();
+  }
+}
+
+void Reshaping::expect(std::vector<Transfer> transfers) {
+  received_ = std::move(transfers);
+  std::vector<std::int64_t> found(wanted_.size());
+  for (const Transfer& each : received_) {
+    if (each.patch.sides == 0)
+      found[each.array] += intersection(each.patch.cells, wanted_[each.array].part.box).cells();
+  }
+  for (std::size_t array = 0; array < wanted_.size(); ++array) {
+    const Part& part = wanted_[array].part;
+    if (found[array] == part.box.cells()) continue;
     throw Error(Code::mismatch, fmt::format("passes array '{}' with {} cells that no rank saved",
-                                            mine.name, unsaved));
+                                            part.name, part.box.cells() - found[array]));
   }
-  to_ = sort_into_blocks(sent_);
-  from_ = sort_into_blocks(received_);
 }
 
-Reshaping::Numbers Reshaping::sort_into_blocks(std::vector<Transfer>& transfers) const {
-  std::ranges::stable_sort(transfers, {}, &Transfer::peer);
+std::uint64_t Reshaping::bytes_of(const Transfer& transfer) const {
+  return transfer.patch.cells.cells() * arrays_[transfer.array].layers *
+         wanted_[transfer.array].part.element_bytes;
+}
+
+Reshaping::Numbers Reshaping::count_bytes(const std::vector<Transfer>& transfers) const {
   Numbers bytes(ranks_);
-  for (const Transfer& each : transfers)
-    bytes[each.peer] += each.cells.cells() * wanted_[each.array].part.cell_bytes();
+  for (const Transfer& each : transfers) bytes[each.peer] += bytes_of(each);
   return bytes;
 }
 
 std::uint64_t Reshaping::room_bytes() const {
-  return plain_bytes_ +
-         std::max(std::reduce(to_.begin(), to_.end()), std::reduce(from_.begin(), from_.end()));
+  std::uint64_t sent = 0;
+  for (const Transfer& each : sent_) sent += bytes_of(each);
+  if (goal_ == Goal::arrays) return sent;
+  std::uint64_t parts = 0;
+  for (const GivenPart& each : wanted_) parts += each.part.bytes;
+  for (const Transfer& each : received_) parts += each.priority == kUnwanted ? bytes_of(each) : 0;
+  return std::max(plain_bytes_ + sent, parts);
 }
 
 void Reshaping::pack(std::span<std::byte> room, const LongWork::Check& check) const {
@@ -124,7 +184,7 @@ void Reshaping::pack(std::span<std::byte> room, const LongWork::Check& check) co
     const std::uint64_t before = sources_.at(piece).held.piece.offset % ::getpagesize();
     return mappings.at(piece).bytes().subspan(before + part.offset, part.bytes);
   };
-  if (!sources_.empty()) {
+  if (plain_bytes_ != 0 && !sources_.empty()) {
     const auto& [piece, source] = *sources_.begin();
     std::byte* next = room.data();
     for (const Part& part : source.saved) {
@@ -134,8 +194,11 @@ void Reshaping::pack(std::span<std::byte> room, const LongWork::Check& check) co
   room = room.subspan(plain_bytes_);
   for (const Transfer& each : sent_) {
     const Part& part = sources_.at(each.piece).saved[each.array];
-    const std::span bytes = bytes_in(each.piece, part);
-    for_each_stretch(part, bytes, each.cells, work,
+    const std::span bytes =
+        bytes_in(each.piece, part).subspan(each.at, each.from.cells.cells() * part.cell_bytes());
+    const GridStorage storage{.layers = static_cast<std::int64_t>(part.layers)};
+    const StoredBox stored(each.from.cells, {bytes, part.element_bytes, {}, storage}, part.name);
+    for_each_stretch(stored, part.element_bytes, each.patch.cells, work,
                      [&](const Packing& packing, std::uint64_t at, std::uint64_t count) {
                        packing.pack(bytes.data(), at, room.first(count));
                        room = room.subspan(count);
@@ -143,25 +206,74 @@ void Reshaping::pack(std::span<std::byte> room, const LongWork::Check& check) co
   }
 }
 
-GivenParts Reshaping::unpack(Bytes received, std::span<std::byte> room,
-                             const LongWork::Check& check) const {
-  GivenParts parts;
+GivenParts Reshaping::lay_out(std::span<std::byte> room) const {
+  GivenParts parts = wanted_;
+  for (std::size_t array = 0; array < parts.size(); ++array)
+    parts[array].part.layers = arrays_[array].layers;
+  for (const Transfer& each : received_) {
+    if (each.priority != kUnwanted) continue;
+    GivenPart& given = parts[each.array];
+    given.part.patches.push_back(each.patch);
+    if (!given.cells.empty()) given.cells.add(Extent{given.part.bytes, bytes_of(each)});
+    given.part.bytes += bytes_of(each);
+  }
   std::array<std::uint64_t, 2> ends{0, plain_bytes_};
-  for (const GivenPart& each : wanted_) {
+  for (GivenPart& each : parts) {
     std::uint64_t& end = ends[each.part.is_decomposed() ? 1 : 0];
-    parts.push_back({each.part, room.subspan(end, each.part.bytes)});
+    each.array = room.subspan(end, each.part.bytes);
     end += each.part.bytes;
   }
-  LongWork work(check);
-  for (const Transfer& each : received_) {
-    const GivenPart& into = parts[each.array];
-    for_each_stretch(into.part, into.array, each.cells, work,
-                     [&](const Packing& packing, std::uint64_t at, std::uint64_t count) {
-                       packing.unpack(received.first(count), at, into.array.data());
-                       received = received.subspan(count);
-                     });
-  }
   return parts;
+}
+
+GivenParts Reshaping::new_parts(std::span<std::byte> room) const {
+  GivenParts ordered(wanted_.size());
+  for (std::size_t array = 0; GivenPart & each : lay_out(room))
+    ordered[arrays_[array++].place] = std::move(each);
+  return ordered;
+}
+
+void Reshaping::fill_new_parts(Bytes received, std::span<std::byte> room,
+                               const LongWork::Check& check) const {
+  const GivenParts parts = lay_out(room);
+  // A margin that nobody saved stays as the program has it.
+  for (std::size_t array = 0; array < parts.size(); ++array) {
+    const GivenPart& own = wanted_[array];
+    if (own.part.patches.empty()) continue;
+    std::ranges::copy(own.array, parts[array].array.begin());
+    check();
+  }
+  unpack(received, parts, check);
+}
+
+void Reshaping::unpack(Bytes received, const GivenParts& into, const LongWork::Check& check) const {
+  std::vector<std::pair<const Transfer*, Bytes>> blocks;
+  for (const Transfer& each : received_) {
+    blocks.emplace_back(&each, received.first(bytes_of(each)));
+    received = received.subspan(bytes_of(each));
+  }
+  std::ranges::stable_sort(blocks, {}, [](const auto& block) {
+    return std::pair(block.first->priority,
+                     block.first->priority == kUnwanted ? 0 : block.first->piece);
+  });
+  Numbers ends;
+  for (const GivenPart& each : wanted_) ends.push_back(each.part.bytes);
+  LongWork work(check);
+  for (const auto& block : blocks) {
+    const Transfer& each = *block.first;
+    const Bytes bytes = block.second;
+    const GivenPart& given = into[each.array];
+    if (each.priority == kUnwanted) {
+      std::ranges::copy(bytes, given.array.data() + ends[each.array]);
+      ends[each.array] += bytes.size();
+      work.count(bytes.size());
+    } else if (given.stored) {
+      for_each_stretch(*given.stored, given.part.element_bytes, each.patch.cells, work,
+                       [&](const Packing& packing, std::uint64_t at, std::uint64_t count) {
+                         packing.unpack(bytes.subspan(at, count), at, given.array.data());
+                       });
+    }
+  }
 }
 
 }  // namespace landfall

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <numeric>
+#include <utility>
 
 #include "base/hash.hpp"
 
@@ -127,6 +128,40 @@ GridBox intersection(const GridBox& one, const GridBox& other) {
         std::min(one.first[d] + one.count[d], other.first[d] + other.count[d]) - common.first[d];
   }
   return common;
+}
+
+std::vector<Patch> cut_around(const GridBox& whole, const GridBox& box) {
+  const GridBox middle = intersection(whole, box);
+  std::vector<Patch> patches{{whole}};
+  for (int d = 0; d < whole.count.size(); ++d) {
+    const std::array cuts{whole.first[d], middle.first[d], middle.first[d] + middle.count[d],
+                          whole.first[d] + whole.count[d]};
+    for (const Patch& uncut : std::exchange(patches, {})) {
+      for (int third = 0; third < 3; ++third) {
+        Patch patch{uncut.cells, uncut.sides + (third == 1 ? 0 : 1)};
+        patch.cells.first[d] = cuts[third];
+        patch.cells.count[d] = cuts[third + 1] - cuts[third];
+        if (patch.cells.count[d] != 0) patches.push_back(patch);
+      }
+    }
+  }
+  std::erase_if(patches, [](const Patch& patch) { return patch.sides == 0; });
+  return patches;
+}
+
+std::vector<GridBox> cells_outside(const GridBox& whole, std::span<const GridBox> boxes) {
+  std::vector<GridBox> left(whole.cells() != 0 ? 1 : 0, whole);
+  for (const GridBox& box : boxes) {
+    if (!meet(whole, box)) continue;
+    for (const GridBox& cells : std::exchange(left, {})) {
+      if (!meet(cells, box)) {
+        left.push_back(cells);
+        continue;
+      }
+      for (const Patch& patch : cut_around(cells, box)) left.push_back(patch.cells);
+    }
+  }
+  return left;
 }
 
 std::optional<std::pair<int, int>> find_overlap(const Indices& shape,

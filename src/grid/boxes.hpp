@@ -23,6 +23,21 @@ GridBox checked_box(const Indices& shape, const GridBox& box);
 bool meet(const GridBox& one, const GridBox& other);
 /// The cells that both have, or all zeroes.
 GridBox intersection(const GridBox& one, const GridBox& other);
+
+/// Cells around a box.
+struct Patch {
+  GridBox cells;
+  /// In how many dimensions they lie beyond it: 1 if they face it, and more in a corner.
+  std::uint64_t sides = 0;
+
+  bool operator==(const Patch&) const = default;
+};
+
+/// The cells of `whole` that `box` lacks, cut along each of its sides. The two must meet.
+std::vector<Patch> cut_around(const GridBox& whole, const GridBox& box);
+/// The cells of `whole` that none of `boxes` has.
+std::vector<GridBox> cells_outside(const GridBox& whole, std::span<const GridBox> boxes);
+
 /// The places of two boxes that share a cell, the lower first.
 std::optional<std::pair<int, int>> find_overlap(const Indices& shape,
                                                 std::span<const GridBox> boxes);

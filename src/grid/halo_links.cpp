@@ -124,7 +124,15 @@ std::vector<HaloLink> halo_links(const Indices& shape, std::span<const GridBox> 
     }
     return block;
   };
-  StripFinder finder(shape, reach);
+  // Only an array's size bounds the widths. Without cells, one period finds all neighbours.
+  HaloReach needed = reach;
+  if (std::ranges::all_of(stored, [](const StoredBox& each) { return each.bytes().empty(); })) {
+    for (int d = 0; d < shape.size(); ++d) {
+      needed.before[d] = std::min(reach.before[d], shape[d]);
+      needed.after[d] = std::min(reach.after[d], shape[d]);
+    }
+  }
+  StripFinder finder(shape, needed);
   std::vector<HaloLink> links;
   for (int other = 0; other < std::ssize(boxes); ++other) {
     const std::vector<Strip> sent = finder.find(boxes[other], own);

@@ -43,10 +43,11 @@ GridBox draw_box(const Indices& shape, int rank, int ranks, std::uint64_t seed) 
 /// belongs to a team in another order. `salt` shares the decomposition of `sea`.
 class State {
  public:
-  State(landfall::Job& job, std::uint64_t seed, const std::string& flaw)
+  State(landfall::Job& job, std::uint64_t seed, const std::string& flaw, int boundary)
       : job_(job),
         flaw_(flaw),
-        margin_(static_cast<std::int64_t>(seed % 3)),
+        margin_(std::max<std::int64_t>(static_cast<std::int64_t>(seed % 3), boundary)),
+        boundary_(boundary),
         sea_grid_(cut(job.world(), {flaw == "shape" ? 14 : 13, 17, 90}, seed)),
         ice_grid_(cut(job.world().split(0, -job.rank()).value(), {31, 7}, seed)) {}
 
@@ -101,7 +102,7 @@ class State {
 
  private:
   Decomposition cut(const landfall::Team& team, const Indices& shape, std::uint64_t seed) const {
-    if (flaw_ == "hole" && team.rank() == 0) return {team, shape, {}};
+    if (flaw_ == "void" || (flaw_ == "hole" && team.rank() == 0)) return {team, shape, {}};
     if (seed == 0) return {team, shape, Decomposition::even(team, shape).box()};
     return {team, shape, draw_box(shape, team.rank(), team.size(), seed)};
   }
@@ -129,7 +130,7 @@ class State {
     use(sea, salt, ice, time, levels);
   }
 
-  /// Without a step, and in the margins, with kUntouched.
+  /// Without a step, and beyond the boundary, with kUntouched.
   void fill(std::optional<std::uint64_t> step) {
     const auto value = [&](std::int64_t cell) {
       return step ? static_cast<double>(*step * 1000000 + cell) : kUntouched;
@@ -144,7 +145,12 @@ class State {
             const bool is_own =
                 std::min({z, y, x}) >= 0 && z < count[0] && y < count[1] && x < count[2];
             const std::int64_t cell = ((first[0] + z) * 17 + first[1] + y) * 90 + first[2] + x;
-            sea_.push_back(is_own ? value(2 * cell + layer) : kUntouched);
+            const std::int64_t beyond =
+                std::max({-first[0] - z, -first[1] - y, -first[2] - x, first[0] + z - 12,
+                          first[1] + y - 16, first[2] + x - 89});
+            sea_.push_back(beyond <= boundary_ && sea_grid_.box().cells() != 0
+                               ? value(2 * cell + layer)
+                               : kUntouched);
             if (is_own && layer == 0) salt_.push_back(static_cast<float>(value(cell)));
           }
         }
@@ -164,6 +170,7 @@ class State {
   landfall::Job& job_;
   std::string flaw_;
   std::int64_t margin_;
+  int boundary_;  ///< So many cells beyond the grid have values too.
   Decomposition sea_grid_;
   Decomposition ice_grid_;
   std::vector<double> sea_;
@@ -200,7 +207,8 @@ int main(int argc, char** argv) try {
   landfall::Job job;
   const char* const restarts = std::getenv("LANDFALL_RESTARTS");
   std::uint64_t seed = 0;
-  std::optional<State> state(std::in_place, job, seed, "");
+  int boundary = 0;
+  std::optional<State> state(std::in_place, job, seed, "", boundary);
   std::ofstream output;
   for (std::string step : std::span(argv + 1, argv + argc)) {
     const std::string attempt = split_off(step, '#');
@@ -209,8 +217,9 @@ int main(int argc, char** argv) try {
     if (!attempt.empty() && (restarts == nullptr || attempt != restarts)) continue;
     if (!rank.empty() && std::stoi(rank) != job.rank()) continue;
     try {
-      if (step == "cut") state.emplace(job, seed = std::stoull(value), "");
-      if (step == "flaw") state.emplace(job, seed, value);
+      if (step == "cut") state.emplace(job, seed = std::stoull(value), "", boundary);
+      if (step == "boundary") state.emplace(job, seed, "", boundary = 1);
+      if (step == "flaw") state.emplace(job, seed, value, boundary);
       if (step == "save") state->save(std::stoull(value));
       if (step == "restore") state->restore();
       if (step == "forecast") state->forecast();

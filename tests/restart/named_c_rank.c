@@ -13,16 +13,18 @@ static void check(lf_status status) {
 
 static double u[NZ * (NY + 2) * (NX + 2)];
 
-/* Counts the elements that are not those of `step`, and makes them so. Margins have 0. */
+/* Counts the elements that are not those of `step`, and makes them so. Beyond the grid they are 0.
+ */
 static int fill(const int64_t* first, const int64_t* count, uint64_t step) {
   int changed = 0;
   double* next = u;
   for (int64_t z = 0; z < NZ; ++z) {
     for (int64_t y = -1; y <= count[0]; ++y) {
       for (int64_t x = -1; x <= count[1]; ++x, ++next) {
-        const bool is_own = y >= 0 && y < count[0] && x >= 0 && x < count[1];
+        const bool is_in_grid =
+            first[0] + y >= 0 && first[0] + y < NY && first[1] + x >= 0 && first[1] + x < NX;
         const int64_t cell = (z * NY + first[0] + y) * NX + first[1] + x + 1;
-        const double value = is_own ? (double)step * (double)cell : 0;
+        const double value = is_in_grid ? (double)step * (double)cell : 0;
         changed += *next != value;
         *next = value;
       }

@@ -34,7 +34,7 @@ contains
     integer :: x, y, z
 
     u = 0
-    do concurrent(x=first(1):last(1), y=first(2):last(2), z=1:nz)
+    do concurrent(x=max(first(1) - 2, 1):min(last(1) + 2, nx), y=max(first(2) - 1, 1):min(last(2) + 1, ny), z=1:nz)
       u(x, y, z) = step * (((z - 1) * ny + y - 1) * nx + x)
     end do
   end subroutine

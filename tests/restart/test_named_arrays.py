@@ -1,7 +1,10 @@
 """Named arrays restore on other boxes, and on any number of ranks."""
 
+import re
+import shutil
+
 from harness import BIN, STOPPED, main
-from test_disk import DiskTest
+from test_disk import SAMPLES, DiskTest
 
 GRID = BIN / "grid_rank"
 
@@ -39,6 +42,24 @@ class OtherRanks(NamedTest):
                                  "--max-restarts 1")
         self.assertIn("restart 1 of 1 from step 3", text)
         self.assertEqual(text.count("going back"), 1, text)
+
+    def test_boundary_values_in_margins_follow_their_cells(self):
+        self.run_grid("2,2", "boundary save=1")
+        for step, layout in enumerate(("3", "2,2,1", "1"), 1):
+            self.assert_whole(step, layout, f"boundary cut={step} restore save={step + 1}")
+
+    def test_a_restore_of_a_part_keeps_the_rest(self):
+        self.run_grid("2,2", "boundary save=1")
+        for layout, flaw in (("2,1", "hole"), ("1,1", "void"), ("2,2,1", "hole")):
+            self.assert_whole(1, layout, f"boundary flaw={flaw} restore wait_for_disk")
+        self.assert_whole(1, "2,1", "boundary flaw=hole#0 restore barrier die@2#0 barrier", 2,
+                          "--max-restarts 1")
+        self.assert_whole(1, "4", "boundary cut=2 restore")
+
+    def test_a_restore_keeps_the_order_of_the_saved_sizes(self):
+        self.run_grid("2,2", "save=1")
+        text = self.assert_whole(1, "3", "flaw=turned restore sizes")
+        self.assertEqual(len(re.findall(r"sizes \d+ \d+ \d+ 8 24\n", text)), 3, text)
 
     def test_a_damaged_checkpoint_gives_way_to_one_of_a_third_size(self):
         self.run_grid("2,2", "save=1")
@@ -83,8 +104,9 @@ class Refusals(NamedTest):
             for layout in ("2,2", "2,1"):
                 with self.subTest(f"{flaw} on {layout}"):
                     self.assert_refused(reason, layout, f"flaw={flaw} restore")
-        self.assert_refused("start 4 ranks. Another number needs a restore in which every array "
-                            "has a name", "3", "flaw=own restore")
+        self.assert_refused("had 4 ranks, and this one has 3. To begin afresh, choose another "
+                            "folder. To go on from it, start 4 ranks. Another number needs a "
+                            "restore in which every array has a name", "3", "flaw=own restore")
         self.assertEqual(self.assert_whole(1, "3", "sizes restore").count("sizes 0 0 0 8 24"), 3)
 
     def test_cells_that_nobody_saved(self):
@@ -133,6 +155,16 @@ class C(DiskTest):
             job = self.launch(f"--ranks-per-node {ranks} --checkpoint-dir {self.dir}", "./model")
             self.assertEqual(job.finish(), STOPPED, job.text)
             self.assertEqual(job.text.count(f"restored {step} whole"), ranks, job.text)
+
+    def test_a_checkpoint_without_margins_opens(self):
+        (self.folder / "model").symlink_to(BIN / self.PROGRAMS[0])
+        for ranks in (4, 3):
+            folder = self.dir.with_name(str(ranks))
+            shutil.copytree(SAMPLES / "format-1-without-margins", folder)
+            job = self.launch(f"--ranks-per-node {ranks} --job sea --checkpoint-dir {folder}",
+                              "./model")
+            self.assertEqual(job.finish(), STOPPED, job.text)
+            self.assertEqual(job.text.count("restored 1 whole"), ranks, job.text)
 
 
 class Fortran(C):

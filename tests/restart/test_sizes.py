@@ -80,7 +80,7 @@ class Brinewave(SizeTest):
     NODES, LEAST = 4, 3
 
     def test_ends_with_the_undisturbed_field(self):
-        model = [BIN / "brinewave", "--no-picture", "--grid", "50x70", "--steps", 400]
+        model = [BIN / "brinewave", "--no-picture", "--grid", "50x70", "--steps", 500]
         alone = re.search(r"Field hash +\w+", self.succeeds(self.launch("", *model)))[0]
 
         def boot(machine):

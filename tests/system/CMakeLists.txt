@@ -8,6 +8,7 @@ target_sources(system_tests PRIVATE data_path_test.cpp held_up_test.cpp transfer
 target_sources(system_tests PRIVATE ordinary_memory_test.cpp ready_test.cpp second_address_test.cpp)
 target_sources(system_tests PRIVATE copy_paths_test.cpp device_memory_test.cpp late_reader_test.cpp)
 target_sources(system_tests PRIVATE claims_test.cpp grids_test.cpp halos_test.cpp)
+target_sources(system_tests PRIVATE named_arrays_test.cpp)
 target_link_libraries(system_tests PRIVATE landfall landfall_settings landfall_transport fake_driver
                                            GTest::gmock nlohmann_json::nlohmann_json)
 
@@ -60,6 +61,9 @@ add_system_test(Halos.alone Halos.Drawn* "--nodes 1 --ranks-per-node 1")
 add_system_test(Halos Halos.* "--nodes 3 --ranks-per-node 3,2,1")
 add_system_test(Halos.hostile Halos.Drawn*:Halos.Large* "${two_by_two} --network hostile --mtu 1500")
 add_system_test(Claims Claims.* "--nodes 2 --ranks-per-node 2,1")
+foreach(case Drawn APart AMargin AStructure NoLayers)
+  add_system_test(NamedArrays.${case} NamedArrays.${case}* "--nodes 3 --ranks-per-node 3,2,1")
+endforeach()
 add_system_test(FailedGrids FailedGrids.* "--nodes 2 --ranks-per-node 2 --grace 400s")
 add_system_test(StrandedHalo StrandedHalo.* "${two_by_two}")
 set_tests_properties(system.StrandedHalo PROPERTIES PROCESSORS 1)

@@ -148,6 +148,13 @@ TEST(Halos, EachStepMayHaveOtherArrays) {
   EXPECT_TRUE(fails(Code::invalid_argument, "must keep its arrays", [&] { halo.use(levels[0]); }));
 }
 
+TEST(Halos, WithoutArraysTheWidthCostsNothing) {
+  TestJob job;
+  HaloPlan halo(Decomposition::even(job.world(), {job.size(), 2}), {},
+                {.widths = std::int64_t{1} << 31, .periodic = true});
+  EXPECT_NO_THROW(halo.run());
+}
+
 TEST(Halos, WhatDoesNotFitIsRefused) {
   TestJob job;
   const auto grid = Decomposition::even(job.world(), {job.size()});

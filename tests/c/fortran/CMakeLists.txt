@@ -1,7 +1,8 @@
 add_binding_program(fortran_api_test landfall_fortran check.f90 collectives.f90 memory.f90
                     other_types.f90 grids.f90 main.f90)
 foreach(case allocation even_collectives uneven_collectives sections allreduce plans teams one_sided
-             boxes intrinsic_types strings bytes plans_on_copies misuse halos transposes)
+             boxes intrinsic_types strings bytes plans_on_copies misuse halos transposes
+             grid_arrays)
   add_binding_test(fortran.${case} fortran_api_test ${case})
 endforeach()
 

@@ -88,6 +88,74 @@ contains
     end do
   end subroutine
 
+  ! Each rank has 4 x 6 cells, and its box begins at x.
+  subroutine grid_arrays()
+    type(lf_decomposition) :: grid
+    type(lf_halo) :: halo
+    type(lf_plan) :: plan
+    real(real64), allocatable, target :: u(:, :), padded(:, :), plain(:, :), turned(:, :), none(:, :, :)
+    real(real32), allocatable, target :: single(:, :, :)
+    real(real64), pointer :: levels(:, :, :, :), tracers(:, :, :, :), either(:, :, :, :), joined(:, :, :)
+    integer :: x, step, stat
+
+    x = 4 * me + 1
+    step = 1
+    call lf_decompose_evenly(world, [4 * ranks, 6], grid, [ranks, 1])
+    allocate (u(x - 2:x + 5, -1:8), padded(x - 1:x + 6, -1:8), plain(8, 10), turned(10, 8), source=0.0_real64)
+    allocate (single(8, 10, 2), none(x - 1:x + 4, 0:7, 0))
+    call lf_plan_halo(grid, [lf_grid_array(padded)], [1, 1], halo, stat=stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "its bounds do not show equal margins")
+    call lf_checkpoint(job, step, [lf_named("u", lf_grid_array(plain), grid)], stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "its bounds do not show equal margins")
+    call lf_plan_halo(grid, [lf_grid_array(plain)], [2, 2], halo)
+    call lf_halo_free(halo)
+
+    call lf_plan_halo(grid, [lf_grid_array(u)], [1, 1], halo)
+    call expect_refused(lf_grid_array(padded, first=[x, 1]))
+    call expect_refused(lf_grid_array(padded))
+    call expect_refused(lf_grid_array(lf_bytes(c_loc(turned), 8_c_size_t, size(turned)), shape(turned)))
+    call expect_refused(lf_grid_array(lf_bytes(c_loc(single), 4_c_size_t, size(single)), shape(single)))
+    call lf_halo_run(halo, [lf_grid_array(plain, first=[3, 3])])
+    call lf_halo_run(halo, lf_bytes(c_loc(plain), 8_c_size_t, size(plain)))
+
+    call lf_plan_halo(grid, [lf_grid_array(none)], [1, 1], halo)
+    call lf_halo_run(halo, none)
+    call lf_checkpoint(job, step, [lf_named("t", lf_grid_array(none), grid)])
+    call lf_restore(job, step, [lf_named("t", lf_grid_array(none), grid)])
+    call lf_restore(job, step, [lf_named("t", lf_grid_array(u), grid)], stat=stat)
+    call check_error(stat, LF_MISMATCH, "in 0 layers")
+
+    call lf_allocate(job, levels, [4, 6, 3, 5])
+    call lf_allocate(job, tracers, [4, 6, 5, 3])
+    call lf_allocate(job, joined, [4, 6, 15])
+    call lf_plan_transpose(grid, lf_grid_array(levels), grid, lf_grid_array(tracers), plan, stat)
+    call check_error(stat, LF_INVALID_ARGUMENT, "the shape of their layers")
+    call lf_plan_transpose(grid, lf_grid_array(levels), grid, lf_grid_array(joined), plan)
+    either => levels
+    if (me == 1) either => tracers
+    call lf_plan_halo(grid, [lf_grid_array(either)], [0, 0], halo, stat=stat)
+    call check_error(stat, LF_MISMATCH, "types or layers")
+    call lf_checkpoint(job, step, [lf_named("t", lf_grid_array(either), grid)], stat)
+    call check_error(stat, LF_MISMATCH, "not all ranks pass it")
+    call lf_checkpoint(job, step, [lf_named("t", lf_grid_array(levels), grid)])
+    call lf_restore(job, step, [lf_named("t", lf_grid_array(tracers), grid)], stat=stat)
+    call check_error(stat, LF_MISMATCH, "the shape (5, 3) as array 't', but saved the shape (3, 5)")
+    call lf_restore(job, step, [lf_named("t", lf_grid_array(joined), grid)])
+
+    call lf_checkpoint(job, step, [lf_array(turned)])
+    call lf_restore(job, step, [lf_named("u", lf_grid_array(u), grid)], stat=stat)
+    call check_error(stat, LF_MISMATCH, "the shape (8, 10)")
+
+  contains
+
+    subroutine expect_refused(array)
+      type(lf_grid_array), intent(in) :: array
+
+      call lf_halo_run(halo, [array], stat)
+      call check_error(stat, LF_INVALID_ARGUMENT, "array 1 differs in its type, shape")
+    end subroutine
+  end subroutine
+
   subroutine transposes()
     type(lf_decomposition) :: slabs, pencils
     type(lf_plan) :: plan

@@ -37,6 +37,8 @@ program fortran_api_test
       call plans_in_procedures()
     case ("halos")
       call halos()
+    case ("grid_arrays")
+      call grid_arrays()
     case ("transposes")
       call transposes()
     case ("teams")
