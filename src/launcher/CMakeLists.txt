@@ -15,6 +15,7 @@ target_link_libraries(landfall_attempts PUBLIC landfall_bootstrap
 add_library(landfall_launcher STATIC
   gather_service.cpp keeper.cpp launch.cpp outcome.cpp process_table.cpp spawn.cpp
   bulletins.cpp leftovers.cpp programs.cpp run_marks.cpp supervisor.cpp
+  supervisor_ending.cpp supervisor_watch.cpp
   rendezvous/tls_connection.cpp rendezvous/endpoint.cpp rendezvous/event_loop.cpp rendezvous/guest.cpp
   rendezvous/detours.cpp rendezvous/switchboard.cpp
   rendezvous/host.cpp rendezvous/hub.cpp rendezvous/key_exchange.cpp rendezvous/tls.cpp

@@ -51,6 +51,10 @@ std::optional<Process> find_process(pid_t pid) {
 
 bool is_stopped(pid_t pid) { return find_process(pid).value_or(Process{}).stopped; }
 
+bool any_stopped(const std::vector<Process>& processes) {
+  return std::ranges::any_of(processes, &Process::stopped);
+}
+
 bool is_filter(const Process& process) {
   const auto pipe_of = [](pid_t pid) -> ino_t {
     struct stat status {};

@@ -26,6 +26,7 @@ struct Process {
 /// Nothing if it is gone.
 std::optional<Process> find_process(pid_t pid);
 bool is_stopped(pid_t pid);
+bool any_stopped(const std::vector<Process>& processes);
 /// Their names in /proc, if they begin with `kind`. `access` is S_IRUSR or S_IWUSR.
 std::set<std::string> list_open_files(pid_t pid, std::string_view kind, mode_t access);
 /// Whether `reader` has the reading end of a pipe that `writer` writes.

@@ -18,34 +18,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// For a rank that is stopped or has never joined, and so has no error to handle.
-constexpr Duration kShortGrace = 5s;
-/// Enough to print an error. The latest comes 4.75 s after a fault, so the job still ends in 5 s.
-constexpr Duration kMpiGrace = 250ms;
-/// Takes the place of kShortGrace before a restart, which every other node is waiting for.
-constexpr Duration kGraceBeforeRestart = 100ms;
 /// A gap between two advances of more than two of these is this launcher's own pause.
 constexpr Duration kTick = 250ms;
 constexpr Duration kTimeToWakeAll = 2s;
 constexpr Duration kSyncPoll = 5ms;
-constexpr Duration kLookInterval = 1s;
-constexpr Duration kMachineLookInterval = 100ms;
-/// From the limit for a silent machine until ranks that wait in MPI have ended, with some slack.
-constexpr Duration kTimeToEndMpi = 750ms;
-/// In silence limits. Far more than a harmless pause or cut.
-constexpr int kPatienceWithLostJob = 4;
 constexpr std::string_view kEngineName = "landfall-engine";
-
-Duration time_for_errors(const Settings& settings) { return settings.silence / 3 * 5; }
-
-/// Their grace begins when the last of them may learn of the fault.
-Duration time_for_survivors(const Settings& settings) {
-  return time_for_errors(settings) + settings.grace;
-}
-
-bool any_stopped(const std::vector<Process>& processes) {
-  return std::ranges::any_of(processes, &Process::stopped);
-}
 
 }  // namespace
 
@@ -166,7 +143,7 @@ void Supervisor::talk(Time now) {
   const bool is_unsynced = ranks_are_gone() && !outcome_.failed() && awaits_sync();
   if (outcome_.failed() && started_ && !std::exchange(failure_announced_, true)) {
     rendezvous_.send({message::kFailed, outcome_.cause()});
-    begin_ending(now, time_for_survivors(settings_));
+    begin_ending(now, time_for_survivors());
   }
   if (outcome_.failed() && interrupted_at_ == kNever) begin_ending_mpi(now);
   if (!ranks_are_gone() || awaits_output || is_unsynced) return;
@@ -209,32 +186,6 @@ bool Supervisor::awaits_sync() try {
 void Supervisor::fail(const std::string& cause) {
   outcome_.note_error(cause);
   gather_.close(outcome_.cause());
-}
-
-void Supervisor::expect_restart(Time now) {
-  next_sweep_ = std::min(next_sweep_, now + kGraceBeforeRestart);
-  end_of_finalized_ = std::min(end_of_finalized_, now + kGraceBeforeRestart);
-}
-
-void Supervisor::kill_ranks(Time now) {
-  kills_ranks_ = true;
-  begin_ending(now, 0s);
-}
-
-bool Supervisor::kill_at_once(Time now, bool with_helpers) {
-  const std::vector<Process> helpers = find_helpers(ProcessTable(), killed_);
-  const bool has_any = with_helpers ? !helpers.empty() : !running_.empty();
-  if (!has_any) return false;
-  // Stopped first, so that no filter sees the end of its input, and flushes.
-  for (const int signal : {SIGSTOP, SIGKILL}) {
-    for (const Process& each : helpers) {
-      if (with_helpers) ::kill(each.pid, signal);
-    }
-  }
-  fail("this node is out of touch with the other launchers");
-  kill_ranks(now);
-  end_stragglers(now);
-  return true;
 }
 
 void Supervisor::handle(const Fields& message) {
@@ -358,7 +309,7 @@ void Supervisor::reap(Time now) {
                             "disk until the ranks have replaced it"));
       }
       if (name == kEngineName && WIFEXITED(status) && WEXITSTATUS(status) == kEngineSawFailure) {
-        begin_ending(now, time_for_survivors(settings_));
+        begin_ending(now, time_for_survivors());
       }
       continue;
     }
@@ -380,151 +331,6 @@ void Supervisor::follow_orphan(const Rank& rank) {
   for (const Process& child : table.children(::getpid())) {
     if (table.is_in_family(child.pid, joined)) running_.emplace(child.pid, rank);
   }
-}
-
-bool Supervisor::is_held(pid_t pid, Rank& rank, const ProcessTable& table) const {
-  // A program that has joined is the rank. Its helpers may be stopped for their own reasons.
-  const pid_t joined = gather_.joined_process(rank.number);
-  if (joined == 0) return any_stopped(table.family(pid));
-  if (table.family(joined).front().stopped) return true;
-  // No state tells a frozen process from one that sleeps, or a debugger from strace. But in a job,
-  // a thread wakes for each heartbeat.
-  const std::uint64_t switches = count_context_switches(joined);
-  return std::exchange(rank.context_switches, switches) == switches && switches != 0 &&
-         outcome_.is_in_a_job(rank.number);
-}
-
-/// No engine watches over a rank that uses only MPI, or has yet to join.
-bool Supervisor::is_unwatched(const Rank& rank) const {
-  return outcome_.is_in_mpi(rank.number) && !outcome_.is_in_a_job(rank.number);
-}
-
-/// The other ranks would wait for it in MPI's calls, which have no deadline.
-void Supervisor::look_for_stopped_mpi(Time now) {
-  std::map<int, pid_t> roots;
-  std::vector<pid_t> in_jobs;
-  const bool looks = !is_paused_ && !outcome_.failed();
-  for (const auto& [pid, rank] : running_) {
-    if (looks && is_unwatched(rank)) roots[rank.number] = pid;
-    if (outcome_.is_in_a_job(rank.number)) in_jobs.push_back(gather_.joined_process(rank.number));
-  }
-  // A suspended job waits for no server. If it runs on elsewhere, its engines end it.
-  if (!roots.empty() &&
-      (is_stopped(::getppid()) || (!in_jobs.empty() && std::ranges::all_of(in_jobs, is_stopped))))
-    roots.clear();
-  next_mpi_look_ = roots.empty() ? next_look_ : now + StoppedRanks::kLookPeriod;
-  if (!pmi_) return;
-  if (const auto found = stopped_ranks_.look(
-          roots, pmi_->ports(),
-          time_for_errors(settings_) - kTimeToEndMpi - StoppedRanks::kLookPeriod,
-          std::max(settings_.startup_timeout, settings_.silence))) {
-    fail(fmt::format("{} uses MPI, and has been stopped for {}",
-                     launch_.layout.name_rank(found->rank), format_duration(found->limit)));
-  }
-}
-
-/// The limit is 4.25 s by default. TCP may be silent for 4 s around a harmless cut of 2 s.
-void Supervisor::look_for_lost_mpi(Time now) {
-  const Duration limit = time_for_errors(settings_) - kTimeToEndMpi;
-  next_machine_look_ = now + kLookInterval;
-  if (!launch_.seat || outcome_.failed()) return;
-  const auto rank =
-      std::ranges::find_if(running_, [&](const auto& each) { return is_unwatched(each.second); });
-  if (rank == running_.end()) return;
-  next_machine_look_ = now + kMachineLookInterval;
-  if (const std::optional<int> node = rendezvous_.silent_node(limit)) {
-    fail(fmt::format("rank {} uses MPI, and the machine of node {} does not answer",
-                     rank->second.number, *node));
-  }
-}
-
-/// An engine whose ranks are all stopped, and that hears nobody, waits: the whole job may be
-/// suspended. But then the other machines would still answer.
-void Supervisor::look_for_lost_job(Time now) {
-  const Time since = std::min(std::exchange(lost_since_, kNever), now);
-  // A launcher that has just woken knows nothing of the meantime, and has yet to call again.
-  const bool has_slept = now > std::exchange(next_look_, now + kLookInterval) + kLookInterval;
-  if (has_slept || is_paused_ || outcome_.failed() || !launch_.seat) return;
-  const std::optional<int> node = rendezvous_.unreachable_node();
-  if (!node) return;
-  const ProcessTable table;
-  for (auto& [pid, rank] : running_) {
-    if (!is_unwatched(rank) && !is_held(pid, rank, table)) continue;
-    lost_since_ = since;
-    if (now - since < kPatienceWithLostJob * settings_.silence) return;
-    return fail(fmt::format("rank {} {}, and the machine of node {} does not answer", rank.number,
-                            is_unwatched(rank) ? "uses MPI" : "is stopped", *node));
-  }
-}
-
-void Supervisor::begin_ending(Time now, Duration allowance) {
-  end_of_grace_ = std::min(end_of_grace_, now + allowance);
-  next_sweep_ = std::min({next_sweep_, end_of_grace_, now + kShortGrace});
-  end_of_finalized_ = std::min(end_of_finalized_, now + kShortGrace);
-}
-
-/// A rank that waits inside MPI for a lost one never returns, and cannot be told from one that
-/// handles its error. So MPI programs get a long grace only if the user asks for it.
-void Supervisor::begin_ending_mpi(Time now) {
-  const auto uses_mpi = [&](const auto& entry) { return outcome_.is_in_mpi(entry.second.number); };
-  const auto awaits_error = [&](const auto& entry) {
-    return outcome_.is_in_a_job(entry.second.number) && !outcome_.has_report();
-  };
-  if (std::ranges::none_of(running_, uses_mpi)) return;
-  Time end = now + (environment_value("LANDFALL_GRACE") ? settings_.grace : kMpiGrace);
-  if (std::ranges::any_of(running_, awaits_error)) end += time_for_errors(settings_);
-  if (end >= end_of_mpi_) return;
-  end_of_mpi_ = end;
-  next_sweep_ = std::min(next_sweep_, end);
-}
-
-/// The program and the wrappers around it, outermost first, so that no script goes on to its next
-/// command. Filters hold output that a restart does not repeat, and end when their input does.
-std::vector<pid_t> Supervisor::find_program(pid_t pid, const Rank& rank,
-                                            const ProcessTable& table) const {
-  const pid_t joined = pmi_ && outcome_.is_in_mpi_beside_jobs(rank.number)
-                           ? find_mpi_program(table.family(pid), find_callers(pmi_->ports()))
-                           : gather_.joined_process(rank.number);
-  const pid_t program = table.is_in_family(pid, joined) ? joined : pid;
-  std::vector<pid_t> found;
-  for (const Process& each : table.family(pid)) {
-    if (joined == 0 || each.pid == program ||
-        (table.is_in_family(each.pid, program) && !reads_from(each.pid, program)))
-      found.push_back(each.pid);
-  }
-  return found;
-}
-
-void Supervisor::end_stragglers(Time now) {
-  const ProcessTable table;
-  std::vector<pid_t> killed;
-  for (auto& [pid, rank] : running_) {
-    const bool stopped = now >= all_awake_at_ && any_stopped(table.family(pid));
-    // This sweep may be early, for a rank that was within MPI at the failure.
-    const bool may_write_results = outcome_.is_past_mpi(rank.number) && now < end_of_finalized_;
-    const bool unaware =
-        interrupted_at_ == kNever && gather_.joined_process(rank.number) == 0 && !may_write_results;
-    const Time end =
-        std::min(end_of_grace_, outcome_.is_in_mpi(rank.number) ? end_of_mpi_ : kNever);
-    const bool may_be_suspended = interrupted_at_ != kNever && !outcome_.failed();
-    if ((!stopped || may_be_suspended) && !unaware && now < end) continue;
-
-    const bool kill =
-        stopped || kills_ranks_ || (rank.told_to_end && now >= *rank.told_to_end + kTermToKill);
-    if (rank.told_to_end && !kill) continue;
-    rank.told_to_end = rank.told_to_end.value_or(now);
-    gather_.board().tell_to_end();
-    for (const pid_t each : find_program(pid, rank, table)) {
-      ::kill(each, kill ? SIGKILL : SIGTERM);
-      if (kill) killed_.insert(each);
-    }
-    outcome_.note_straggler(rank.number);
-    if (kill) killed.push_back(pid);
-  }
-  // A rank that is stuck in the kernel is never reaped. It goes the way of other leftovers.
-  for (const pid_t pid : killed)
-    gather_.close(outcome_.describe_exit(running_.extract(pid).mapped().number, SIGKILL));
-  next_sweep_ = std::min(now + kSweepInterval, end_of_mpi_ > now ? end_of_mpi_ : kNever);
 }
 
 }  // namespace landfall

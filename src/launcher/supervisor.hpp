@@ -71,6 +71,11 @@ class Supervisor {
     std::uint64_t context_switches = 0;  ///< At the last look.
   };
 
+  static constexpr Duration kLookInterval = std::chrono::seconds(1);
+
+  Duration time_for_errors() const { return settings_.silence / 3 * 5; }
+  /// Their grace begins when the last of them may learn of the fault.
+  Duration time_for_survivors() const { return time_for_errors() + settings_.grace; }
   bool ranks_are_gone() const { return started_ ? running_.empty() : outcome_.failed(); }
   void excuse_own_pause(Time now);
   void put_off_ending(Time now, Duration pause);
