@@ -115,9 +115,11 @@ bool Outcome::is_in_mpi_beside_jobs(int rank) const {
 
 void Outcome::note_exit(int rank, int status) {
   const auto [joins, leaves] = tally(rank, Witness::bootstrap);
+  // A PE's global exit ends the job of its preload too.
+  const bool has_not_left = end_themselves_.contains(rank) ? joins > leaves : is_in_a_job(rank);
   // A shell reports a signal as an exit status.
   const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
-  const bool is_bad = status != 0 || joins > leaves || is_in_mpi(rank);
+  const bool is_bad = status != 0 || has_not_left || is_in_mpi(rank);
   if (!failed() && is_bad) blame(layout_.node_of(rank));
   if (is_bad && !have_reported_.contains(rank)) {
     has_given_up_ |= !is_crash(code);
@@ -128,7 +130,7 @@ void Outcome::note_exit(int rank, int status) {
   }
   if (status == 0) {
     if (own_reports_.contains(rank)) note_error(own_reports_.at(rank));
-    if (joins > leaves) note_error(layout_.name_rank(rank) + " exited without leaving the job");
+    if (has_not_left) note_error(layout_.name_rank(rank) + " exited without leaving the job");
     if (is_in_mpi(rank)) note_error(layout_.name_rank(rank) + " exited without MPI_Finalize");
     return;
   }
