@@ -3,9 +3,9 @@
 #include <link.h>
 
 #include <algorithm>
-#include <string>
-#include <string_view>
 #include <vector>
+
+#include "base/build_identity.hpp"
 
 namespace landfall::shmem {
 namespace {
@@ -27,20 +27,6 @@ std::vector<Extent> writable_segments(const dl_phdr_info& program) {
   return segments;
 }
 
-bool has_build_id(const Extent& notes, std::size_t alignment) {
-  const auto aligned = [&](std::size_t at) { return (at + alignment - 1) / alignment * alignment; };
-  for (std::size_t at = 0; at + sizeof(ElfW(Nhdr)) <= notes.bytes;) {
-    const auto* note = reinterpret_cast<const ElfW(Nhdr)*>(notes.offset + at);
-    if (note->n_type == NT_GNU_BUILD_ID && note->n_namesz == sizeof ELF_NOTE_GNU) return true;
-    at = aligned(aligned(at + sizeof *note + note->n_namesz) + note->n_descsz);
-  }
-  return false;
-}
-
-std::string_view text_of(const Extent& segment) {
-  return {reinterpret_cast<const char*>(segment.offset), segment.bytes};
-}
-
 bool any_holds(std::span<const Extent> segments, const void* address, std::size_t bytes) {
   return std::ranges::any_of(segments, [&](const Extent& segment) {
     return fits(reinterpret_cast<std::uintptr_t>(address) - segment.offset, bytes, segment.bytes);
@@ -59,22 +45,11 @@ struct Executable {
 
   void read(const dl_phdr_info& program) {
     variables = writable_segments(program);
-    std::string traits;
-    bool is_named = false;
     for (const auto& header : std::span(program.dlpi_phdr, program.dlpi_phnum)) {
       const Extent segment{program.dlpi_addr + header.p_vaddr, header.p_memsz};
       if (header.p_type == PT_LOAD && (header.p_flags & PF_W) == 0) constants.push_back(segment);
-      if (header.p_type == PT_LOAD) traits += std::to_string(header.p_vaddr + header.p_memsz);
-      if (header.p_type == PT_NOTE) {
-        traits += text_of(segment);
-        is_named = is_named || has_build_id(segment, std::max<std::size_t>(header.p_align, 4));
-      }
     }
-    // Not always, since that reads all the code, in which a debugger may have set breakpoints.
-    for (const Extent& segment : is_named ? std::vector<Extent>() : constants) {
-      traits += std::to_string(std::hash<std::string_view>()(text_of(segment)));
-    }
-    identity = std::hash<std::string>()(traits);
+    identity = identify_build(program);
   }
 
   std::vector<Extent> variables;

@@ -11,7 +11,7 @@ set_target_properties(landfall-writer PROPERTIES
 
 add_library(landfall_checkpoint OBJECT array_forms.cpp checkpoints.cpp checkpoints_agreement.cpp checkpoints_restore.cpp disk_copies.cpp exit_status.cpp
                                        flush_fortran.cpp flush_output.cpp holder.cpp image.cpp keepers.cpp
-                                       last_flush.cpp parts.cpp registration.cpp reshaping.cpp
+                                       last_flush.cpp parts.cpp program_build.cpp registration.cpp reshaping.cpp
                                        stop_requests.cpp writer_line.cpp)
 target_sources(landfall_checkpoint PRIVATE disk_room.cpp own_cache.cpp)
 target_link_libraries(landfall_checkpoint PUBLIC landfall_bootstrap landfall_runtime landfall_disk

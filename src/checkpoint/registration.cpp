@@ -13,6 +13,7 @@
 #include "bootstrap/launcher_ending.hpp"
 #include "bootstrap/launcher_link.hpp"
 #include "checkpoint/flush_output.hpp"
+#include "checkpoint/program_build.hpp"
 #include "settings/settings.hpp"
 #include "settings/units.hpp"
 
@@ -62,7 +63,8 @@ Registration::Registration(const Bootstrap& bootstrap)
 }
 
 Registration::Shares Registration::shares() const {
-  Shares shares{own_command, 0, hash_text(name_own_program())};
+  const std::uint64_t build = can_restart ? hash_own_build(read_own_command()) : 0;
+  Shares shares{own_command, 0, hash_of(hash_text(name_own_program()), build), 0, 0, 1};
   randombytes_buf(&shares[1], sizeof shares[1]);
   if (is_first) std::tie(shares[3], shares[4]) = std::pair(shares[2], shares[0]);
   return shares;
@@ -76,7 +78,8 @@ void Registration::joined(const Shares& sums) {
   if (!checkpoint_dir.empty()) identity = describe_self();
   identity.commands = sums[0];
   programs = sums[2];
-  first_program = sums[3];
+  // So that at another size, too, it shows if only some ranks have a new program.
+  first_program = hash_of(sums[3], sums[2] == sums[3] * sums[5] ? 1 : 0);
   first_command = sums[4];
   if (can_restart || !checkpoint_dir.empty()) prepare_output();
   tell(kJobJoinedRequest, {job()});

@@ -14,8 +14,8 @@ namespace landfall {
 /// whose checkpoint it holds. That is apart from the Bootstrap, which may be the program's own.
 struct Registration {
   /// Summed over the ranks: a hash of their command lines, a number for this Job alone, and a hash
-  /// of their programs' names. Then the two hashes of rank 0 alone.
-  using Shares = std::array<std::uint64_t, 5>;
+  /// of their programs' names and builds. Then the two hashes of rank 0 alone, and the ranks.
+  using Shares = std::array<std::uint64_t, 6>;
 
   /// Before the Job forms.
   explicit Registration(const Bootstrap& bootstrap);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -41,6 +42,13 @@ std::string find_program(const std::string& name) {
   throw Error(Code::invalid_argument, fmt::format("cannot run '{}': {}", name, obstacle));
 }
 
+bool is_at(const Fd& file, const std::string& path) {
+  struct stat held {};
+  struct stat named {};
+  return ::fstat(file.get(), &held) == 0 && ::stat(path.c_str(), &named) == 0 &&
+         held.st_dev == named.st_dev && held.st_ino == named.st_ino;
+}
+
 }  // namespace
 
 std::vector<char*> pointers_to(std::vector<std::string>& words) {
@@ -51,6 +59,7 @@ std::vector<char*> pointers_to(std::vector<std::string>& words) {
 
 Spawner::Spawner(const Launch& launch, const Settings& settings)
     : program_(find_program(launch.command.at(0))),
+      first_build_(::open(program_.c_str(), O_PATH | O_CLOEXEC)),
       engine_cpus_(settings.engine_cpus.empty() ? CpuSet::of_this_thread().list()
                                                 : settings.engine_cpus),
       launcher_group_(::getpgrp()) {
@@ -122,6 +131,8 @@ void Spawner::become_rank(int rank, const Inheritance& inheritance, char* const*
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  // That fails for a script, whose interpreter needs the name.
+  if (!is_at(first_build_, program_)) ::fexecve(first_build_.get(), arguments, environment);
   ::execvpe(program_.c_str(), arguments, environment);
 }
 

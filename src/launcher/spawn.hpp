@@ -59,6 +59,7 @@ class Spawner {
                    char* const* environment) const;
 
   std::string program_;
+  Fd first_build_;  ///< The file that had that name at the start. A linker makes a new one.
   std::vector<int> engine_cpus_;
   rlimit user_descriptor_limit_{};
   pid_t launcher_group_;

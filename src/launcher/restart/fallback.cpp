@@ -34,9 +34,15 @@ Prospect plan_without_memory(const Prospect& loss, const std::vector<const Statu
                              JobSize size, const std::vector<Member>& previous) {
   std::deque<Status> copies;
   std::vector<const Status*> without_memory;
-  // The names stay, so that those jobs do not begin afresh if the disk has nothing.
+  // The names stay, so that those jobs do not begin afresh if the disk has nothing. So does what
+  // tells the program and the size that may restore it.
   const auto forget = [](History& history) {
-    history.stored = {.id = {}, .names = history.stored.names};
+    const Checkpoint& lost = history.stored;
+    history.stored = {.id = {},
+                      .step = lost.step,
+                      .owner = lost.owner,
+                      .names = lost.names,
+                      .shortfall = lost.shortfall};
   };
   const std::vector<const Status*> successors = list_successors(idle);
   History theirs;

@@ -53,7 +53,9 @@ Fields Ownership::judge(std::optional<std::uint64_t> job, const Owner& asker, Ch
     if (Fields answer = claim(*job, asker, last); answer[0] == kRefusalAnswer) return answer;
   }
   if (!base_.names.contains(hash_text(name))) return {kNothingAnswer};
-  if (!base_.exists()) return {kLostAnswer};
+  // The disk would take another build, as the next shift may have one.
+  const bool is_of_base = name == base_.owner.name && base_.owner.programs != 0;
+  if (!base_.exists() && !(is_of_base && has_other_programs(asker))) return {kLostAnswer};
   if (name != base_.owner.name || base_is_replaced_) {
     return {kRefusalAnswer,
             fmt::format(
@@ -66,19 +68,24 @@ Fields Ownership::judge(std::optional<std::uint64_t> job, const Owner& asker, Ch
   return {kCheckpointAnswer};
 }
 
+bool Ownership::differs(const Owner& asker, std::uint64_t Owner::*of_all,
+                        std::uint64_t Owner::*of_first) const {
+  const auto hash = base_.shortfall == shortfall_ ? of_all : of_first;
+  return asker.*hash != base_.owner.*hash;
+}
+
 const char* Ownership::find_doubt(const Owner& asker) const {
   const bool is_named = !asker.name.empty();
   if (base_.sequel.is_shared) {
     return is_named ? "two jobs have checkpointed under one name"
                     : "its job had no name, and this may be another one of that program";
   }
-  const auto differ = [&](std::uint64_t Owner::*of_all, std::uint64_t Owner::*of_first) {
-    const auto hash = base_.shortfall == shortfall_ ? of_all : of_first;
-    return asker.*hash != base_.owner.*hash;
-  };
-  if (differ(&Owner::programs, &Owner::first_program)) return "another program made it";
+  if (has_other_programs(asker))
+    return "another program made it, or this one has been built anew since. A run must keep its "
+           "program, so start it from a copy if you build meanwhile";
   // A script skips finished Jobs, so one that shares a name by mistake would be the first to ask.
-  if (differ(&Owner::commands, &Owner::first_command) && (!is_named || base_.sequel.has_left))
+  if (differs(asker, &Owner::commands, &Owner::first_command) &&
+      (!is_named || base_.sequel.has_left))
     return "a job with another command line made it";
   return nullptr;
 }

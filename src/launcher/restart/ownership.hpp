@@ -37,6 +37,11 @@ class Ownership {
   Checkpoint describe_unheld(std::uint32_t ballot, const std::string& name, std::uint64_t step);
 
  private:
+  bool differs(const Owner& asker, std::uint64_t Owner::*of_all,
+               std::uint64_t Owner::*of_first) const;
+  bool has_other_programs(const Owner& asker) const {
+    return differs(asker, &Owner::programs, &Owner::first_program);
+  }
   /// Why `asker` may not be the Job that made the base, though it has that name.
   const char* find_doubt(const Owner& asker) const;
 

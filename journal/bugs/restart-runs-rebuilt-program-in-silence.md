@@ -1,0 +1,15 @@
+# A restart ran a program that had been built anew
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A model was built again with other physics while it ran. After a kill the run was half of each, with status 0.
+
+**Cause.** Each attempt opened the program by its path, and a checkpoint knew its program only by name.
+
+**Fix.** A launcher keeps its command's file open, and runs that if the name has since passed to another. That cannot cover scripts, libraries and launchers that start later. So the hash of the ranks' programs also takes in their builds: the linker's build id, or else the code, of the program and of the libraries that it is linked with, and the text of a Python script. A restore by another build is refused, also at another size, and when the job goes back to the disk.
+
+**Left out.** The system's libraries, and those that are loaded on demand, differ between machines for good reasons. Input files, shell scripts and imported Python modules are not checked. A new run from the folder may have a new build, as before.
+
+**Cost.** A spare with a build of its own is refused. A refusal ends a checkpoint that is only in memory.
+
+**Test.** `restart.rebuilds.Rebuilds`.
