@@ -150,8 +150,7 @@ bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
   } else if (is_message(request, kLastVoteRequest, 1)) {
     if (!have_halted_.contains(rank)) outcome_.note_last_vote(rank);
   } else if (is_message(request, kMayRestartRequest, 1)) {
-    if (checkpoints_ != nullptr && checkpoints_->restarts() < launch_.restarts.max_restarts)
-      send_packet(attached.get(), "1");
+    if (may_restart_) send_packet(attached.get(), "1");
   } else if (is_message(request, kExitsWellRequest, 1)) {
     outcome_.programs().note_success(sender);
   } else if (is_message(request, kOwnReportRequest, 2)) {

@@ -40,6 +40,8 @@ class GatherService {
   /// As in Rendezvous.
   void excuse(Duration pause) { put_off(deadline_, pause); }
 
+  /// The answer to a kMayRestartRequest.
+  void set_may_restart(bool may) { may_restart_ = may; }
   /// Whether the last job of a rank here has failed.
   bool has_halted() const { return !have_halted_.empty(); }
 
@@ -86,6 +88,7 @@ class GatherService {
   std::map<int, std::string> contributions_;  ///< Of the gather under way.
   std::set<int> entering_mpi_;  ///< The ranks that have called MPI_Init, until all have.
   std::set<int> have_halted_;
+  bool may_restart_ = false;
   bool is_in_fence_ = false;
   bool awaits_first_fence_ = false;
   bool has_new_mpi_programs_ = false;

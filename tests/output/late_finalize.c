@@ -1,5 +1,6 @@
 /* An MPI program for MPICH. After MPI_Finalize, rank 1 may "die", or rank 0 "exec". With "wait",
-   its first attempt never ends, and with "abort" it gives up.
+   its first attempt never ends, and with "abort" it gives up. With "outlive", rank 1 dies while
+   rank 0 is still in MPI_Finalize.
    As MPICH 5 does, it tells the launcher of MPI_Finalize only at exit. */
 
 #include <mpi.h>
@@ -13,6 +14,7 @@
 static const char kRequest[] = "cmd=finalize\n";
 static int launcher = -1;
 static int owes_answer = -1;
+static int outlived = 0;
 
 static void finalize(void) {
   char answer = 0;
@@ -24,6 +26,7 @@ static void finalize(void) {
 ssize_t write(int fd, const void* bytes, size_t count) {
   if (count != strlen(kRequest) || memcmp(bytes, kRequest, count) != 0)
     return syscall(SYS_write, fd, bytes, count);
+  while (outlived != 0 && kill(outlived, 0) == 0) usleep(10000);
   owes_answer = fd;
   launcher = dup(fd);
   atexit(finalize);
@@ -52,7 +55,13 @@ int main(int argc, char** argv) {
     MPI_Abort(MPI_COMM_WORLD, 7);
     fputs("has returned\n", stderr);
   }
+  int pid = getpid();
+  const int outlives = strcmp(argv[1], "outlive") == 0;
+  if (outlives) MPI_Bcast(&pid, 1, MPI_INT, 1, MPI_COMM_WORLD);
+  if (outlives && rank == 0) outlived = pid;
   MPI_Finalize();
+  if (outlives && rank == 1) raise(SIGKILL);
+  if (outlives) sleep(3); /* Longer than the test's grace within MPI, and shorter than 5 s. */
   if (rank == 0 && strcmp(argv[1], "exec") == 0) execlp("echo", "echo", "result", NULL);
   if (strcmp(argv[1], "die") == 0) {
     if (rank == 0) fclose(fopen("finalized", "w"));

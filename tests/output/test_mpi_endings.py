@@ -26,6 +26,11 @@ class LateFinalize(LaunchTest):
             self.fails(job, "rank 1 (node 1) was killed")
             self.assertEqual(job.text.count("result"), 1, job.text)
 
+    def test_also_those_that_were_still_within_it(self):
+        job = self.launch("--nodes 2 --grace 2s", *ON_ONE_MACHINE, MODEL, "outlive")
+        self.fails(job, "rank 1 (node 1) was killed")
+        self.assertIn("result", job.text)
+
     def test_the_launchers_library_follows_the_users(self):
         job = self.launch("", "printenv", "LD_PRELOAD", env={"LD_PRELOAD": "libm.so.6"})
         self.assertRegex(self.succeeds(job), r"^libm.so.6:/\S+/finalize-report.so\n$")

@@ -1,6 +1,6 @@
 // Kills the processes in the file "engines" once both ranks have voted to leave, and so just before
 // the engines would have ended. With an argument, rank 1 dies once instead, and only the
-// destructor leaves.
+// destructor leaves. With a second, that follows a restart and progress.
 
 #include <unistd.h>
 
@@ -55,6 +55,11 @@ int main(int argc, char** /*argv*/) try {
     landfall::Job job(std::make_unique<Killer>());
     std::fputs("ready\n", stderr);
     await_file("engines");
+    if (argc > 2) {
+      const auto step = job.restore(argc).value_or(0);
+      job.checkpoint(step + 1, argc);
+      if (step == 0) std::raise(SIGKILL);
+    }
     if (argc == 1) job.leave();
     if (argc > 1) die_once_beside_a_leaver(job.rank());
   }

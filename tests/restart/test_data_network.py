@@ -244,6 +244,31 @@ class FixedPorts(SecondNetworkTest):
         self.keep_the_checkpoint_through_trials(f"-n {self.name(1)} link set data")
 
 
+class LostCards(SecondNetworkTest):
+    NODES, SPARES = 3, 0
+
+    def use_no_restart(self, lose, find):
+        for machine in range(self.NODES):
+            self.boot(machine, "--max-restarts 1 --interface data", "sh", "-c",
+                      "echo begun; until [ $LANDFALL_RESTARTS = 0 -o -e on ]; do sleep 0.02; done; "
+                      f"exec {BIN}/saving_rank restore save=1#0 say=ready await_error#0")
+        self.await_text("ready", self.NODES)
+        self.kill_a_rank(0)
+        self.await_text("begun", 2 * self.NODES)
+        ip(f"-n {self.name(1)} {lose}")
+        (self.folder / "on").touch()
+        self.await_text("Check the cables")
+        ip(f"-n {self.name(1)} {find}")
+        self.all_succeed()
+        self.assertEqual(self.text.count("restored 1 whole"), 3, self.text)
+
+    def test_that_are_down_as_the_ranks_join(self):
+        self.use_no_restart("link set data down", "link set data up")
+
+    def test_or_have_no_address(self):
+        self.use_no_restart("address flush dev data", "address add 10.20.31.2/24 dev data")
+
+
 class TrialsAcrossPairs(DataNetworkTest):
     NODES, SPARES = 3, 0
 

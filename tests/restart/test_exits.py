@@ -262,6 +262,12 @@ class LastVotes(ExitTest):
         job = self.launch("--nodes 2 --max-restarts 1", BIN / "leaving_rank", "implicit")
         self.assertEqual(self.succeeds(job).count("results"), 2, job.text)
 
+    def test_nor_once_progress_has_given_its_restart_back(self):
+        (self.folder / "engines").touch()
+        job = self.launch("--nodes 2 --max-restarts 1", BIN / "leaving_rank", "implicit", "late")
+        self.assertEqual(self.succeeds(job).count("results"), 2, job.text)
+        self.assertIn("restart 2 of 2", job.text)
+
     def test_unless_no_restart_can_follow(self):
         (self.folder / "engines").touch()
         job = self.launch("--nodes 2", BIN / "leaving_rank", "implicit")
@@ -275,6 +281,13 @@ class LastVotes(ExitTest):
         (self.folder / "draft").rename(self.folder / "engines")
         self.assertEqual(self.succeeds(job).count("results"), 2, job.text)
         self.assertNotIn("died", job.text)
+
+
+class OwnBootstraps(ExitTest):
+    def test_must_leave_their_job_too(self):
+        job = self.launch("--nodes 2", BIN / "saving_rank", "barrier", "exit=0",
+                          env={"OWN_BOOTSTRAP": "1"})
+        self.fails(job, "exited without leaving", status=1)
 
 
 class HiddenEnds(ExitTest):

@@ -128,6 +128,30 @@ class BurdenedFollowers(RoomTest):
         self.all_restore()
 
 
+class SmallerJobs(RoomTest):
+    NODES, SPARES = 4, 1
+    inherited = BurdenedHeirs.inherited
+
+    def test_get_their_pieces_back_too(self):
+        line = ("--max-restarts 2 --min-nodes 3", "sh", "-c",
+                "echo begun; until [ $LANDFALL_RESTARTS = 0 -o -e on ]; do sleep 0.02; done; "
+                f"exec {BIN}/grid_rank restore save=1#0 await_file=never#0")
+        for machine in range(self.NODES + self.SPARES):
+            self.boot(machine, *line)
+        self.await_text("saved 1", self.NODES)
+        self.tell_to_end(0, 1, 2, 3)
+        self.await_exits(0, 1, 2, 3)
+        before = sum(self.inherited(4))
+        for machine in (0, 1):
+            self.boot(machine, *line)
+        self.await_text("begun", self.NODES + 3)
+        self.assertLess(sum(self.inherited(4)), 0.75 * before)
+        (self.folder / "on").touch()
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+        self.assertEqual(self.text.count("restored 1 whole"), 3, self.text)
+
+
 class DamagedHeirs(RoomTest):
     NODES, SPARES = 2, 0
 

@@ -169,5 +169,29 @@ class Heirs(ShutdownsTest):
         self.all_restore()
 
 
+class LastRestart(ShutdownsTest):
+    NODES, SPARES = 3, 1
+
+    def shut_down_in_it(self, step):
+        for machine in range(self.NODES + self.SPARES):
+            self.boot(machine, "--max-restarts 1", BIN / "saving_rank", "restore", "save=1#0",
+                      "raise=9@0#0", "barrier", "block_sigterm#1", "say=ready#1",
+                      "await_sigterm@1#1", f"save={step}#1", "leave")
+        self.await_text("ready", self.NODES)
+        self.tell_to_end(1)
+        self.await_exits(1)
+
+    def test_comes_back_with_the_checkpoint_that_the_signal_brings(self):
+        self.shut_down_in_it(2)
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+        self.assertEqual(self.text.count("restored 2 whole"), self.NODES, self.text)
+
+    def test_without_progress_the_signal_ends_the_run(self):
+        self.shut_down_in_it(1)
+        for launcher in self.launchers.values():
+            self.fails(launcher, "told to end")
+
+
 if __name__ == "__main__":
     main_in_a_sandbox()

@@ -7,7 +7,7 @@ import random
 import re
 import signal
 
-from harness import BIN, wait_for
+from harness import BIN, NOTE_FOLDERS, wait_for
 from machines import MachinesTest, main_in_a_sandbox
 from test_hosts import HostsTest
 
@@ -130,6 +130,44 @@ class Spares(SizeTest):
         self.ends_well()
         self.assertEqual(self.text.count("the job grows"), 1, self.text)
         self.assertNotIn("restart 3", self.text)
+
+
+class TooFew(SizeTest):
+    NODES, LEAST = 4, 3
+
+    def test_to_restore_on_make_the_job_wait_for_its_machines(self):
+        def boot(machine):
+            self.boot(machine, "--min-nodes 3 --max-restarts 2 --heap 1MiB", "sh", "-c",
+                      f"[ $LANDFALL_SIZE = 4 ] || flaw=flaw=name; exec {GRID} $flaw forecast")
+
+        for machine in range(self.NODES):
+            boot(machine)
+        self.await_text("runs on 4 nodes")
+        self.kill(3)
+        self.await_text("the job could not restore on 3 nodes")
+        self.then_runs_on(4, lambda: boot(3))
+        (self.folder / "end").touch()
+        for launcher in self.launchers.values():
+            self.succeeds(launcher)
+        self.assertEqual(self.text.count("restored nothing"), 4, self.text)
+
+
+class Returns(SizeTest):
+    NODES, LEAST = 3, 2
+    FOLDER = "--predecessor-is-dead"
+
+    def test_of_leavers_without_their_votes_need_only_their_heir(self):
+        self.begin()
+        for number in (signal.SIGSTOP, signal.SIGTERM, signal.SIGCONT):
+            for machine in (1, 2):
+                self.signal_all(machine, number, "landfall-keeper")
+        for machine in (1, 2):
+            self.launchers.pop(machine).finish()
+            for folder in NOTE_FOLDERS:
+                for note in self.notes(self.PORT, folder, machine):
+                    note.unlink()
+        self.then_runs_on(3, lambda: [self.boot_model(machine) for machine in (1, 2)])
+        self.ends_well()
 
 
 class Hosts(SizeTest, HostsTest):

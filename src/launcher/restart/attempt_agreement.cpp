@@ -81,6 +81,8 @@ void AttemptAgreement::receive(Status status) {
     self_.input = std::max(self_.input, news.input);
     budget_.hear_headway(news.headway);
     self_.all_have_disk &= news.all_have_disk;
+    // Any launcher may become an heir behind a cut.
+    if (news.run != 0 && !is_final(news.phase)) state_.holders.try_emplace(news.incarnation, 0);
     if (const LauncherId& heir = news.will.heir;
         heir.incarnation != 0 && !roster_[heir].has_exited())
       state_.holders[heir.incarnation] = self_.newest_ballot;

@@ -38,6 +38,7 @@ struct Datagram {
 
 DataProbe::DataProbe(std::uint64_t incarnation, const Settings& settings, const Meeting& meeting)
     : interface_(settings.interface),
+      needs_any_card_(interface_.empty() && !meeting.endpoint.is_local()),
       wait_for_fastest_(settings.startup_timeout / 2),
       detours_(meeting.detours),
       own_{{0, incarnation}, {}} {
@@ -60,6 +61,12 @@ void DataProbe::find_own_addresses() {
   sockets_.bind(named);
   own_.addresses.clear();
   for (const Interface& each : named) own_.addresses.push_back(each.address);
+}
+
+bool DataProbe::lacks_card() const try {
+  return offer_interfaces(interface_, needs_any_card_).empty();
+} catch (const Error&) {
+  return true;
 }
 
 void DataProbe::ask(const ProbeTarget& target) const {

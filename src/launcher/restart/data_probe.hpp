@@ -33,6 +33,8 @@ class DataProbe {
   Time deadline() const;
   std::size_t targets() const { return peers_.size(); }
 
+  /// Whether ranks here would find no card to join on, and so fail at once, without any silence.
+  bool lacks_card() const;
   /// Since it became needed.
   ProbeResults results() const;
 
@@ -59,6 +61,7 @@ class DataProbe {
   void ask(const ProbeTarget& target) const;
 
   std::string interface_;
+  bool needs_any_card_;  ///< None is named, and the job spans machines.
   Duration wait_for_fastest_;
   Detours detours_;
   EchoSockets sockets_;

@@ -89,11 +89,10 @@ void Handover::follow_attempt(Time now) {
   if (!runs) {
     owed_places_.clear();
   } else if (std::exchange(tag_, status.tag) != status.tag) {
+    checkpoints_.ledger().drop_homes_from(static_cast<int>(agreement_.plan().members.size()));
     for (const auto& [place, bequests] :
          checkpoints_.ledger().list_surplus(agreement_.plan().base, status.history.place))
       owed_places_.push_back(place);
-    // In a job of another size, pieces have no homes. The heir's ranks read them where they are.
-    if (agreement_.plan().base.shortfall != status.history.shortfall) owed_places_.clear();
     answered_at_ = now;
   } else if (!owed_places_.empty() && now - answered_at_ >= patience_) {
     note_answer(HeirAnswer::refuses);

@@ -118,17 +118,21 @@ Launchers LauncherState::list_unheard_members() const {
   return unheard;
 }
 
-/// Whether those that have only fallen silent have the votes to replace this launcher by a twin.
+/// Whether those behind a cut may have the votes to go on, or to replace this launcher by a twin.
 bool LauncherState::may_the_unheard_go_on() const {
   CastVotes votes;
+  std::set<int> located;
   for (const auto& [id, peer] : roster.all()) {
-    if (peer.is_silent && !peer.has_exited())
-      votes.emplace(id.launcher, peer.status.vote_in(self.run));
+    if (peer.has_exited()) continue;
+    const std::uint64_t vote = peer.status.vote_in(self.run);
+    if (peer.is_silent) votes.emplace(id.launcher, vote);
+    if (is_on(*self.roll, id.launcher, vote)) located.insert(id.launcher);
   }
-  // Its own vote may have gone to a twin that it has never heard.
-  if (!is_on(*self.roll, self.launcher, self.vote.id)) votes.emplace(self.launcher, kAnyVote);
-  for (int launcher = 0; self.role == Role::stand_in && launcher < launchers(); ++launcher) {
-    if (entries_of(roster.all(), launcher).empty()) votes.emplace(launcher, kAnyVote);
+  // Any other vote may be there too: with a successor of one that has exited, or with a twin.
+  const bool is_cut = !votes.empty() || self.role == Role::stand_in;
+  for (int launcher = 0; launcher < launchers(); ++launcher) {
+    if (!located.contains(launcher) && (is_cut || launcher == self.launcher))
+      votes.emplace(launcher, kAnyVote);
   }
   return self.run != 0 && missing_votes(*self.roll, votes).empty();
 }

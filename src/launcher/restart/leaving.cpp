@@ -75,7 +75,8 @@ void Leaving::offer_heirs() {
   for (const Peer* each : roster_.present()) {
     const Status& leaver = each->status;
     if (!leaver.is_leaving || leaver.will.is_settled) continue;
-    heir_wanted_at_ = state_.awake;
+    // One whose ranks have succeeded settles nothing while a coordinator is there to be awaited.
+    if (!leaver.is_well()) heir_wanted_at_ = state_.awake;
     if (leaver.will.heir.incarnation != 0) continue;
     std::map<std::size_t, Launchers> by_load;
     for (const Status* stayer : stayers) {

@@ -16,6 +16,8 @@ class Leaving : AgreementPart {
   /// This machine is going away. The launcher leaves once its ranks are gone and an heir has its
   /// pieces, and the others go on.
   void note_shutdown();
+  /// Before its ranks are reaped: no attempt can follow, so it ends with the run.
+  void call_off_shutdown() { self_.is_leaving = false; }
   /// The launcher that is to get this one's pieces now.
   std::optional<LauncherId> heir() const;
   void note_answer(HeirAnswer answer);

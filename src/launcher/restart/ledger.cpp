@@ -148,6 +148,14 @@ std::map<int, std::vector<Bequest>> Ledger::list_surplus(const Checkpoint& base,
   return surplus;
 }
 
+void Ledger::drop_homes_from(int places) {
+  for (auto& [key, entry] : entries_) {
+    for (auto& [rank, homes] : entry.homes)
+      std::ranges::replace_if(
+          homes.places, [&](int place) { return place >= places; }, -1);
+  }
+}
+
 Deposit Ledger::note_handed_back(int place, const std::vector<Bequest>& bequests) {
   Deposit removed;
   for (const auto& [label, held] : bequests) {

@@ -61,6 +61,8 @@ class Ledger {
   std::map<int, std::vector<Bequest>> list_surplus(const Checkpoint& base, int own_place) const;
   /// That place has taken its part of the surplus. Gives up what no other is owed, and returns it.
   Deposit note_handed_back(int place, const std::vector<Bequest>& bequests);
+  /// The job has only so many places now, so no piece is owed to a further one.
+  void drop_homes_from(int places);
   /// Does nothing unless it holds that very copy.
   void note_damaged(const Bequest& copy);
 

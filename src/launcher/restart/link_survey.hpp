@@ -13,6 +13,10 @@ class LinkSurvey : AgreementPart {
   /// The same may be listed several times.
   std::vector<ProbeTarget> probe_targets() const;
   /// About the probe_targets() since the last status.
+  /// A plan that is accepted may yet be dropped, and the next one needs the same results.
+  bool needs_results() const {
+    return self_.phase <= LauncherPhase::accepted || self_.phase == LauncherPhase::ending;
+  }
   void note_data_network(ProbeResults results);
   bool survey(const std::optional<AttemptPlan>& plan, const Launchers& idle);
   void await_parted_members(Prospect& prospect) const;

@@ -269,11 +269,27 @@ class Poll {
   bool misses_an_attempt_;  ///< One has started of which no member is here.
 };
 
-bool was_excused(const Launchers& idle) {
+bool does_any_member_say(const Launchers& idle, bool History::*fact) {
   const std::uint64_t tag = latest_history(idle).tag;
-  return std::ranges::any_of(idle, [&](const Status* each) {
-    return each->history.tag == tag && each->history.is_excused;
-  });
+  return std::ranges::any_of(
+      idle, [&](const Status* each) { return each->history.tag == tag && each->history.*fact; });
+}
+
+bool was_excused(const Launchers& idle) { return does_any_member_say(idle, &History::is_excused); }
+
+bool was_too_small(const Launchers& idle) {
+  return does_any_member_say(idle, &History::was_too_small) && !was_excused(idle);
+}
+
+/// Whether each member of the last attempt is here, or has left its pieces to one that is. Then no
+/// smaller job can have gone on from that attempt elsewhere.
+bool speak_for_all_members(const Launchers& idle, int places) {
+  const History& latest = latest_history(idle);
+  std::set<int> spoken_for;
+  for (const History* each : list_histories(idle)) {
+    if (each->tag == latest.tag) spoken_for.insert(each->place);
+  }
+  return std::ssize(spoken_for) == places - latest.shortfall;
 }
 
 /// A member that is idle knows that some ranks were cut short. An heir has only the word of those
@@ -413,7 +429,8 @@ Prospect plan_without(int too_many, const Faults& faults, const std::set<int>& b
   // Only the job's own nodes may begin it, or a spare and a rebooted node could begin it again.
   const Poll poll(idle, size);
   const bool is_first = poll.run() == 0 && std::ranges::none_of(idle, &Status::heard_of_run);
-  const int least = is_first ? places : places - size.slack;
+  const int too_few = was_too_small(idle) ? places - latest.shortfall : 0;
+  const int least = std::max(is_first ? places : places - size.slack, too_few + 1);
   Launchers chosen = idle;
   if (is_first) std::erase_if(chosen, [&](const Status* each) { return each->launcher >= places; });
   std::erase_if(chosen, [&](const Status* each) {
@@ -435,16 +452,17 @@ Prospect plan_without(int too_many, const Faults& faults, const std::set<int>& b
   }
   if (!has_enough) {
     if (is_first) return obstacle(name_all("node", missing()) + " did not join");
-    const std::string lack = size.slack == 0
-                                 ? "no spare is left"
-                                 : fmt::format("fewer than {} nodes are left (--min-nodes)", least);
-    return obstacle(lack + ", and " + describe_absence(missing(), idle, previous));
+    std::string lack = "no spare is left";
+    if (size.slack > 0) lack = fmt::format("fewer than {} nodes are left (--min-nodes)", least);
+    if (too_few > 0) lack = fmt::format("the job could not restore on {} nodes", too_few);
+    lack += ", and " + describe_absence(missing(), idle, previous);
+    return {std::nullopt, lack, {}, too_few > 0 ? lack : ""};
   }
   if (!has_checkpoint)
     return obstacle("the launchers that hold the checkpoint did not reach each other");
   const Launchers lenders = poll.find_lenders(chosen, idle);
-  if (auto objection =
-          is_first ? std::nullopt : poll.objection(chosen, lenders, spares + size.slack))
+  const int left_out = spares + (speak_for_all_members(chosen, places) ? 0 : size.slack);
+  if (auto objection = is_first ? std::nullopt : poll.objection(chosen, lenders, left_out))
     return *objection;
 
   AttemptPlan plan;
@@ -456,7 +474,7 @@ Prospect plan_without(int too_many, const Faults& faults, const std::set<int>& b
   }
   plan.follows = latest.ballot;
   plan.is_first = is_first;
-  plan.is_retry = was_excused(idle) || has_move_failed(idle);
+  plan.is_retry = was_excused(idle) || has_move_failed(idle) || too_few > 0;
   plan.restarts = is_first ? 0 : latest.restarts + (plan.is_retry ? 0 : 1);
   for (const Status* each : idle) plan.headway.merge(each->headway);
   Voters founders;

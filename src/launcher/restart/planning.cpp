@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Each member of a plan leaves the one before it this long to propose it.
-constexpr Duration kTurn = 300ms;
+constexpr Duration kFirstTurn = 300ms;
 /// The last words of a launcher may come this long after another has told of its end.
 constexpr Duration kStraggling = 1s;
 constexpr const char* kDisagreement = "the launchers did not agree";
@@ -109,7 +109,9 @@ void Planning::wait_as_follower() {
     may_plan |= guide->outlook.last_words.cause.empty();
   }
   if (state_.awake - state_.waiting_since < rules_.patience) return;
-  if (!may_plan) return give_up(outlook.last_words);
+  // A guide that it has just met has not counted its pieces yet.
+  const bool is_counted = state_.awake - roster_[senior->id()].present_since >= kSettling;
+  if (!may_plan && is_counted) return give_up(outlook.last_words);
   give_up_if_unagreed();
 }
 
@@ -187,12 +189,15 @@ void Planning::try_to_plan(const Launchers& idle, bool others_are_busy) {
     return std::tuple(plan.has_member(each.incarnation), each.history.ballot, -each.launcher);
   };
   Duration settling = waits ? kSettling : 0s;
+  // Rival plans are all dropped, and would be again for as long as the first member is that slow.
+  const auto dropped = static_cast<int>(std::min<std::size_t>(state_.abandoned.size(), 8));
+  const Duration turn = std::min(kFirstTurn * (1 << dropped), std::max(kFirstTurn, rules_.silence));
   Duration turns{};
   for (const Status* each : idle) {
     if (each->role == Role::follower || seniority(*each) <= seniority(self_)) continue;
     if (plan.has_member(each->incarnation) && !plan.has_member(self_.incarnation)) return;
     if (each->history.ballot > self_.history.ballot) settling = kSettling;
-    turns += kTurn;
+    turns += turn;
   }
   if (is_surveyed && state_.awake >= *wait_.plannable_since + settling + turns)
     propose(std::move(plan), idle);
@@ -264,8 +269,8 @@ void Planning::wait_or_give_up(const Prospect& prospect, const Launchers& idle,
 }
 
 /// Only a launcher that has been in every attempt since the checkpoint's origin knows which
-/// processes hold it. Each must be proved dead, or have been heard well after the loss first
-/// showed. A twin does not answer for one.
+/// processes hold it, or may have inherited it. Each must be proved dead, or have been heard well
+/// after the loss first showed. A twin does not answer for one.
 bool Planning::is_certain(const Prospect& loss) const {
   if (self_.history.ballot < self_.newest_ballot ||
       state_.member_since > loss.lost.value().ballot ||
@@ -281,8 +286,7 @@ bool Planning::is_certain(const Prospect& loss) const {
     if (&each->status != &self_ && each->heard_at < *wait_.lost_since + kSettling) return false;
     unheard_holders.erase(each->status.incarnation);
   }
-  return std::ranges::none_of(unheard_holders,
-                              [&](const auto& each) { return each.second >= loss.lost->ballot; });
+  return unheard_holders.empty();
 }
 
 void Planning::propose(AttemptPlan plan, const Launchers& idle) {

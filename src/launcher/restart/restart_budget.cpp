@@ -16,12 +16,13 @@ bool RestartBudget::may_run_again() const {
   if (is_cancelled()) return false;
   const bool has_formed =
       self_.phase != LauncherPhase::idle && state_.progress != RankProgress::forming;
-  return may_restart() || self_.history.is_excused || (!has_formed && may_have_an_excuse());
+  return may_restart() || self_.history.is_excused || may_be_too_small() ||
+         (!has_formed && may_have_an_excuse());
 }
 
 bool RestartBudget::is_spent() const {
   return self_.history.ballot != 0 && self_.history.restarts >= last_restart() &&
-         !self_.history.is_excused;
+         !self_.history.is_excused && !self_.history.was_too_small;
 }
 
 void RestartBudget::end_unless_excused() {
@@ -51,8 +52,9 @@ void RestartBudget::hear_headway(const Headway& other) {
 void RestartBudget::judge_excuse(const Reaping& reaping) {
   History& history = self_.history;
   have_ranks_started_ = reaping.have_started;
-  // An interface that is down fails the ranks at once, without any silence. Ranks may join around
-  // a dead pair, and fail at their first step across it.
+  have_ranks_joined_ = reaping.have_started && reaping.have_joined;
+  history.was_too_small = reaping.have_started && may_be_too_small() && !may_restart();
+  // Ranks may join around a dead pair, and fail at their first step across it.
   const bool is_failed_trial =
       plan_.is_trial &&
       (!reaping.have_joined || (reaping.saw_silence && history.stored.step == plan_.base.step));
@@ -80,7 +82,7 @@ bool RestartBudget::may_have_an_excuse() const {
   const History& own = self_.history;
   const bool is_trial = plan_.is_trial && plan_.tag == own.tag;
   const bool may_be_unformed =
-      (own.saw_silence || !have_ranks_started_) && own.stored.id.ballot != own.ballot;
+      (own.saw_silence || !have_ranks_joined_) && own.stored.id.ballot != own.ballot;
   return may_be_unformed || is_trial;
 }
 

@@ -135,6 +135,7 @@ class Restarter {
     bool holds_start = false;  ///< For votes, old ranks, the input and the line about the restart.
     std::future<void> line_is_written;
     bool is_reaped = false;
+    bool lacked_card = false;  ///< As it failed.
     Time next_look;            ///< At whether the job is suspended.
     Time cancels_at = kNever;  ///< A rank was interrupted, but not this launcher so far.
   };
@@ -142,6 +143,11 @@ class Restarter {
   LauncherPhase phase() const { return agreement_.status().phase; }
   bool would_undo_move() {
     return agreement_.status().history.would_undo_move(checkpoints_.ledger().stored());
+  }
+  /// Whether the program may fail only for where it now runs.
+  bool is_on_trial() {
+    return would_undo_move() ||
+           agreement_.status().history.is_size_on_trial(checkpoints_.ledger().stored());
   }
 
   void note_stored(const Checkpoint& stored) {
@@ -241,10 +247,7 @@ class Restarter {
       if (each.addresses.empty()) each.addresses = mesh_->ways_to(each.id);
     }
     std::erase_if(targets, [](const ProbeTarget& each) { return each.addresses.empty(); });
-    // A plan that is accepted may yet be dropped, and the next one needs the same results.
-    const bool is_needed = phase() == LauncherPhase::idle || phase() == LauncherPhase::accepted ||
-                           phase() == LauncherPhase::ending;
-    probe_->advance(targets, is_needed, now);
+    probe_->advance(targets, agreement_.links().needs_results(), now);
     agreement_.links().note_data_network(probe_->results());
   }
 
@@ -258,14 +261,18 @@ class Restarter {
     if (attempt_) attempt_->supervisor.handle_signal(signal, now);
     if (signal.number == SIGCHLD || signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
     interrupt_ = signal.number;
-    // Whoever cancels a job with SIGTERM sends it to every launcher.
-    if (signal.number != SIGINT && mesh_ && agreement_.budget().may_run_again()) {
+    // Whoever cancels a job with SIGTERM sends it to every launcher. Ranks that answer it with a
+    // checkpoint may get a restart back.
+    if (signal.number != SIGINT && mesh_ &&
+        (agreement_.budget().may_run_again() || phase() == LauncherPhase::running)) {
       input_.note_shutdown();
       agreement_.leaving().note_shutdown();
     } else {
-      agreement_.note_interrupt("interrupted by " + signal_name(signal.number));
+      cancel_run();
     }
   }
+
+  void cancel_run() { agreement_.note_interrupt("interrupted by " + signal_name(interrupt_)); }
 
   void handle(const Mesh::News& news, Time now) {
     // Once the job has run here, whoever refuses this launcher is the stranger.
@@ -372,6 +379,7 @@ class Restarter {
   void supervise(Time now) {
     Supervisor& supervisor = attempt_->supervisor;
     const Outcome& outcome = supervisor.outcome();
+    supervisor.gather().set_may_restart(agreement_.budget().may_restart());
     if (!attempt_->is_reaped) supervisor.advance(now);
     follow_pace(now);
     if (agreement_.status().history.place == 0) serve_node_0();
@@ -385,6 +393,8 @@ class Restarter {
     if (outcome.failed()) agreement_.note_failure(outcome.cause());
     if (outcome.has_lost_output() && !agreement_.status().interrupted)
       agreement_.note_interrupt(outcome.cause());
+    if (outcome.failed() && probe_ && !outcome.has_joined_a_job() && !attempt_->is_reaped)
+      attempt_->lacked_card |= probe_->lacks_card();
     agreement_.note_progress(progress_of(attempt_->launch, outcome));
     if (!supervisor.is_over()) return;
 
@@ -395,22 +405,28 @@ class Restarter {
     agreement_.note_input(checkpoints_.stored_input());
     // The next attempt may skip them.
     for (const auto& [job, id] : outcome.programs().ended_jobs()) ended_jobs_[job] = id;
-    // The job restored before it moved, so one that does not now has given up.
-    const RunEnd end = outcome.end(would_undo_move());
+    // The job restored before it moved or shrank, so one that does not now has given up.
+    const RunEnd end = outcome.end(is_on_trial());
     const std::string cause = explain(outcome);
     const Ledger& ledger = checkpoints_.ledger();
-    agreement_.note_reaped({.stored = ledger.stored(),
-                            .holdings = ledger.holdings(),
-                            .cause = cause,
-                            .blamed_place = mesh_ ? outcome.blamed_node() : -1,
-                            .short_place = mesh_ ? outcome.short_node() : -1,
-                            .ranks_have_left = end != RunEnd::cut_short,
-                            .has_stopped = end == RunEnd::stopped,
-                            .have_started = supervisor.has_started_ranks(),
-                            .have_joined = outcome.has_joined_a_job(),
-                            .saw_silence = mesh_ && outcome.has_unheard_node(),
-                            .have_stopped_to_move = checkpoints_.have_stopped_to_move(),
-                            .asked_to_move = checkpoints_.asked_to_move()});
+    const RestartBudget& budget = agreement_.budget();
+    if (interrupt_ != 0 && !budget.may_run_again() && !budget.may_others_restart()) {
+      agreement_.leaving().call_off_shutdown();
+      cancel_run();
+    }
+    agreement_.note_reaped(
+        {.stored = ledger.stored(),
+         .holdings = ledger.holdings(),
+         .cause = cause,
+         .blamed_place = mesh_ ? outcome.blamed_node() : -1,
+         .short_place = mesh_ ? outcome.short_node() : -1,
+         .ranks_have_left = end != RunEnd::cut_short,
+         .has_stopped = end == RunEnd::stopped,
+         .have_started = supervisor.has_started_ranks(),
+         .have_joined = outcome.has_joined_a_job(),
+         .saw_silence = mesh_ && (outcome.has_unheard_node() || attempt_->lacked_card),
+         .have_stopped_to_move = checkpoints_.have_stopped_to_move(),
+         .asked_to_move = checkpoints_.asked_to_move()});
     attempt_.reset();
   }
 
@@ -418,7 +434,7 @@ class Restarter {
   std::string explain(const Outcome& outcome) {
     const std::string& refusal = checkpoints_.refusal();
     if (refusal.empty() || !outcome.was_given_up() || interrupt_ != 0 ||
-        outcome.was_a_job_cut_short() || would_undo_move())
+        outcome.was_a_job_cut_short() || is_on_trial())
       return outcome.cause();
     std::string cause =
         fmt::format("{} after a mismatch that no restart can cure: {}", outcome.cause(), refusal);

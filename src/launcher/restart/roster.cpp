@@ -42,6 +42,7 @@ const Status& Roster::hear(Status status, Duration now) {
   Peer& peer = peers_[status.id()];
   peer.status = std::move(status);
   peer.heard_at = now;
+  if (!peer.is_present) peer.present_since = now;
   peer.is_gone = peer.is_silent = false;
   peer.is_present = !peer.has_exited();
   return peer.status;

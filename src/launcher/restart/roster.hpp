@@ -17,6 +17,7 @@ enum class Fate { unknown, succeeded, failed_after_leaving, broken };
 struct Peer {
   Status status;  ///< The last that was heard, or an empty one.
   Duration heard_at{};
+  Duration present_since{};
   bool is_present = false;  ///< It is heard, and has neither exited nor been turned away.
   bool is_silent = false;   ///< For longer than a short cut can explain.
   bool is_gone = false;

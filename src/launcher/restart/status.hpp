@@ -33,7 +33,7 @@ struct CheckpointId {
 /// The Job that made a checkpoint.
 struct Owner {
   std::string name{};
-  std::uint64_t programs = 0;  ///< A hash of the names of its ranks' programs.
+  std::uint64_t programs = 0;  ///< A hash of the names and builds of its ranks' programs.
   std::uint64_t commands = 0;  ///< A hash of their command lines.
   // The same of rank 0 alone, to compare Jobs of different sizes.
   std::uint64_t first_program = 0;
@@ -200,6 +200,14 @@ struct History {
   int shortfall = 0;        ///< As in Checkpoint.
   std::set<int> barred{};   ///< As in its plan.
   std::set<int> invited{};  ///< On node 0. The ranks stopped so that the job could grow by these.
+  /// It was on trial, and had the last restart. So the next attempt is larger, and no restart.
+  bool was_too_small = false;
+
+  /// Whether the job has shrunk, and has yet to show by a restore that it can run on so few nodes.
+  bool is_size_on_trial(const Checkpoint& newest) const {
+    return shortfall > newest.shortfall && !newest.sequel.has_left &&
+           (newest.exists() || !newest.names.empty());
+  }
 
   /// Whether a failure now undoes a move. A restore is no new checkpoint.
   bool would_undo_move(const Checkpoint& newest) const {

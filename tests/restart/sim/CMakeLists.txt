@@ -152,7 +152,7 @@ plant_in_launcher(a_spare_that_gives_up_ends_the_run "P8: (began|two attempts)|f
                   "if (has_outcome(peer.phase) || (peer.has_given_up() && peer.launcher >= rules_.places)) {"
                   --theme twins --seed 75000)
 plant_in_launcher(a_twin_answers_for_a_holder lost planning.cpp
-                  "each.second >= loss.lost->ballot" "false" --theme twins)
+                  "unheard_holders.empty()" "true" --theme twins)
 plant_in_launcher(only_one_twin_is_asked lost planning.cpp "idle.push_back(&status)"
                   "if (&status == &self_ || each == &roster_.best(status.launcher)) idle.push_back(&status)" --theme twins)
 plant_in_launcher(copies_have_no_origin "lost|P8: a job that could" ledger.cpp

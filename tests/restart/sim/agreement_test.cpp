@@ -279,6 +279,109 @@ TEST(Interrupts, OfAnHeirLetItHandOnItsPieces) {
   EXPECT_EQ(job.launchers[3].leaving().heir(), job.launchers[0].status().id());
 }
 
+/// Each plan of launcher 0 takes longer to arrive than its first turn lasts.
+void run_beside_slow_proposer(Job& job, Duration time, const std::function<void()>& each_tick) {
+  std::deque<std::tuple<Time, Status, int>> held;
+  job.is_lost = [&](const Status& news, int to) {
+    if (news.launcher != 0) return false;
+    held.emplace_back(job.now + (news.proposal ? 400ms : 0ms), news, to);
+    return true;
+  };
+  for (const Time end = job.now + time; job.now < end; job.run_for(10ms)) {
+    for (; !held.empty() && std::get<Time>(held.front()) <= job.now; held.pop_front())
+      job.launchers[std::get<int>(held.front())].receive(std::get<Status>(held.front()));
+    each_tick();
+  }
+}
+
+TEST(RivalPlans, EndOnceASlowProposerIsAwaited) {
+  Job job(5, false, 3, 0);
+  for (const int rank : {0, 1, 2}) job.fail(rank);
+  run_beside_slow_proposer(job, 20s, [] {});
+  for (const int rank : {0, 1, 2}) EXPECT_EQ(job.phase(rank), LauncherPhase::running) << rank;
+}
+
+/// As a DataProbe does, these take a second to find the dead link whenever they are needed anew.
+TEST(RivalPlans, ForATrialLeaveTheDeadLinkKnown) {
+  Job job(5, false, 3, 0);
+  job.launchers.clear();
+  job.rules.has_fixed_ports = true;
+  for (const int rank : {0, 1, 2}) job.boot(rank);
+  job.run_for(10s);
+  for (const int rank : {0, 1, 2}) fail_with_checkpoint(job, rank);
+  job.launchers[0].links().note_data_network({.unreachable = {2}});
+  std::array<Time, 3> knows_at{};
+  run_beside_slow_proposer(job, 3 * job.rules.patience, [&] {
+    for (const int rank : {0, 1, 2}) {
+      LinkSurvey& links = job.launchers[rank].links();
+      if (!links.needs_results()) knows_at[rank] = job.now + 1s;
+      const bool knows = job.now >= knows_at[rank] && rank != 1;
+      links.note_data_network({.unreachable = knows ? Incarnations{2} : Incarnations{}});
+    }
+  });
+  ASSERT_EQ(job.phase(0), LauncherPhase::running);
+  EXPECT_TRUE(job.launchers[0].plan().is_trial);
+}
+
+/// Launcher 2 may be started again behind the cut, and has its vote there.
+TEST(CutOffMembers, MayBeReplacedWithTheVoteOfOneThatHasExited) {
+  Job job(5, false, 2, 1);
+  job.kill(2);
+  job.run_for(10s);
+  EXPECT_FALSE(job.launchers[1].old_ranks().may_be_replaced());
+  job.parted = {0, 1};
+  job.run_for(6s);
+  EXPECT_TRUE(job.launchers[1].old_ranks().may_be_replaced());
+}
+
+/// Launcher 2 is cut off while the other members hand their pieces to the spare.
+TEST(Twins, DoNotAnswerForASpareThatMayBeAnHeir) {
+  Job job(5);
+  job.is_lost = [](const Status& news, int to) { return news.launcher == 2 || to == 2; };
+  for (const int rank : {0, 1}) job.launchers[rank].leaving().note_shutdown();
+  for (const int rank : {0, 1, 2}) fail_with_checkpoint(job, rank);
+  job.run_for(4s);
+  for (const int rank : {0, 1}) job.boot_successor(rank);
+  job.boot(3);
+  job.dead = {0, 1};
+  job.is_lost = [](const Status& news, int to) { return news.incarnation == 4 || to == 3; };
+  job.run_for(job.rules.patience / 2);
+  EXPECT_EQ(job.phase(2), LauncherPhase::idle) << job.launchers[2].status().cause;
+}
+
+/// Of seven, launcher 1 is a follower, and only the coordinators can tell it how the job has ended.
+TEST(Shutdowns, EndAlthoughALeaversRanksHadSucceeded) {
+  Job job(5, false, 7, 0);
+  const Succession succession = job.rules.succession();
+  ASSERT_FALSE(succession.is_standing(1));
+  job.is_lost = [&](const Status& news, int to) {
+    return !succession.is_standing(news.launcher) && !succession.is_standing(to);
+  };
+  job.run_for(10s);
+  const Reaping left{.stored = {}, .holdings = {}, .ranks_have_left = true};
+  job.launchers[1].note_reaped(left);
+  for (int rank = 0; rank < 7; ++rank) {
+    if (rank == 1 || succession.is_standing(rank)) job.launchers[rank].leaving().note_shutdown();
+    if (rank != 1) job.fail(rank, left);
+  }
+  job.run_for(3 * job.rules.patience);
+  for (int rank = 0; rank < 7; ++rank) EXPECT_TRUE(is_final(job.phase(rank))) << rank;
+}
+
+TEST(Followers, DoNotGiveUpWithTheWordsOfAGuideThatHasYetToHearThem) {
+  Job job(5, false, 7, 0);
+  Status guide = job.launchers[0].status();
+  guide.phase = LauncherPhase::idle;
+  guide.outlook = {};
+  guide.outlook.last_words.cause = "the checkpoint is lost";
+  job.dead = {0, 2, 3, 4, 5, 6};
+  fail_with_checkpoint(job, 1);
+  job.run_for(job.rules.patience + job.rules.silence - 500ms);
+  job.launchers[1].receive(guide);
+  job.run_for(1s);
+  EXPECT_EQ(job.phase(1), LauncherPhase::idle) << job.launchers[1].status().cause;
+}
+
 TEST(FinishedJobs, HaveTheirPiecesAwaitedButNotForEver) {
   Job job(5, false, 8, 2);
   const Checkpoint passed{.id = {1, 1}, .names = {7}, .sequel = {.is_passed = true}};
