@@ -112,7 +112,7 @@ Job::~Job() {
     session_->outputs->clear();
     session_->registration->stop_requests.reset();
     Session::Call(*session_, Session::Call::Finishing{}).release_port();
-    if (session_->checkpoints) session_->checkpoints->end(false);
+    if (session_->checkpoints) session_->checkpoints->end();
     // After a failure the engine stays a while, to pass on the verdict.
     if (session_->has_fixed_ports()) session_->await_engine_exit();
   });
@@ -158,7 +158,7 @@ void Job::leave() {
     if (session_->registration->has_launcher()) watch_exit_status();
     const bool has_checkpoints = session_->checkpoints && session_->checkpoints->is_of_the_run();
     const RunEnd end = agree_on_end(*world_.state_, *session_->registration, has_checkpoints);
-    if (session_->checkpoints) session_->checkpoints->end(end == RunEnd::finished);
+    if (session_->checkpoints) session_->checkpoints->leave(end == RunEnd::finished);
     tell_launcher(kLastVoteRequest);
     // A vote counts even if its rank has died since. This one shows that all have outlived the
     // waits for the last rank and for the disk.

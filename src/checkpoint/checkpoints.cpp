@@ -178,8 +178,12 @@ std::optional<std::uint64_t> Checkpoints::step_on_disk() {
 
 bool Checkpoints::wait_for_disk() { return disk_ && confirmed_ && disk_->wait(confirmed_->step); }
 
-void Checkpoints::end(bool is_finished) noexcept {
-  if (disk_) disk_->end(is_finished && is_of_the_run());
+void Checkpoints::end() noexcept {
+  if (disk_) disk_->end();
+}
+
+void Checkpoints::leave(bool is_finished) {
+  if (disk_) disk_->leave(is_finished && is_of_the_run());
 }
 
 void Checkpoints::catch_up() {

@@ -31,7 +31,9 @@ class Checkpoints {
   /// False for a Job that could not restore the run's checkpoint, and so has not ended that run.
   bool is_of_the_run() const { return confirmed_ || (disk_ && disk_->has_found_nothing()); }
   /// Not collective. Once the job is over, waits for the last checkpoint to reach the disk.
-  void end(bool is_finished) noexcept;
+  void end() noexcept;
+  /// The same for a job that leaves. It throws as soon as that fails.
+  void leave(bool is_finished);
 
  private:
   using Counts = std::vector<std::uint64_t>;

@@ -25,8 +25,7 @@ std::array<std::uint64_t, 2> draw_addresses(const Job& job) {
 
 bool may_pass(const WriterLine::Answer& answer) {
   if (answer.kind != disk::kFailed || answer.values.size() < 2) return false;
-  const std::uint64_t error = number_at(answer.values, 1);
-  return error == EIO || error == ESTALE || error == ETIMEDOUT;
+  return disk::DiskError(static_cast<int>(number_at(answer.values, 1)), "").may_pass();
 }
 
 }  // namespace
@@ -63,6 +62,7 @@ DiskCopies::DiskCopies(Job& job, Memory& memory, const Registration& registratio
   });
   or_give_up([&] {
     if (!is_first_on_node_) line_->connect();
+    line_->await_greeting(settings_.silence);
   });
   if (!registration.has_launcher()) line_->end_at_exit();
 }
@@ -99,6 +99,7 @@ void DiskCopies::open(Purpose purpose) {
   // Node 0 may be a spare.
   view_ = job_.world().allreduce(holder_.numbers().folder_view, Reduction::max);
   if (purpose == Purpose::save) view_ = disk::kNoViewYet;
+  inherits_next_ = purpose == Purpose::resume_from_memory;
   bool is_claimed = false;
   together_([&] { is_claimed = job_.rank() == 0 && claim(purpose); });
   awaits_claim_ = on_any_rank(job_.rank() == 0 && line_->owes_answer());
@@ -272,7 +273,7 @@ void DiskCopies::sync_closed_files(const Fields& output_folders) {
   own_cache_.sync(output_folders, registration_.checkpoint_dir);
 }
 
-void DiskCopies::abort_if_output_is_lost() noexcept {
+void DiskCopies::abort_if_output_is_lost() {
   if (!line_->lost_output().empty()) job_.abort(line_->lost_output());
 }
 
@@ -293,7 +294,9 @@ void DiskCopies::forget_loaded() {
 void DiskCopies::confirm(std::uint64_t sequence) {
   if (loaded_) return forget_loaded();
   confirmed_ = sequence;
-  if (target_ == 0) target_ = sequence;
+  // An earlier attempt's two copies must be gone before the next checkpoint takes its room.
+  if (target_ == 0 || target_ == inherited_) target_ = sequence;
+  if (std::exchange(inherits_next_, false)) inherited_ = sequence;
   line_->keep_only(confirmed_);
   send_orders();
   // mpirun and srun kill the ranks within a second of a failure, and the writers end with them.
@@ -358,9 +361,8 @@ bool DiskCopies::flush(std::uint64_t step) {
          !on_any_rank(job_.rank() == 0 && is_open() && fails(disk::kIsOnDisk));
 }
 
-void DiskCopies::end(bool is_finished) noexcept {
-  if (std::exchange(has_ended_, true)) return;
-  line_->end(is_finished);
+void DiskCopies::leave(bool is_finished) {
+  line_->leave(is_finished);
   abort_if_output_is_lost();
 }
 

@@ -46,8 +46,9 @@ class DiskCopies {
   std::uint64_t sequence_on_disk();
   /// For the last confirmed checkpoint, which has that step.
   bool wait(std::uint64_t step);
-  /// Not collective.
-  void end(bool is_finished) noexcept;
+  /// These two are as in WriterLine, and not collective.
+  void leave(bool is_finished);
+  void end() noexcept { line_->end(); }
 
  private:
   bool on_any_rank(bool holds) const;
@@ -67,7 +68,7 @@ class DiskCopies {
   [[noreturn]] void give_up(const std::string& reason) const;
   std::string describe_stall(Duration waited) const;
   void send_orders();
-  void abort_if_output_is_lost() noexcept;
+  void abort_if_output_is_lost();
 
   Job& job_;
   const Registration& registration_;
@@ -78,7 +79,6 @@ class DiskCopies {
   bool is_first_on_node_ = true;
   std::optional<WriterLine> line_;
   bool is_open_ = false;
-  bool has_ended_ = false;
   bool has_found_nothing_ = false;
   bool takes_any_ranks_ = false;
   bool is_checked_ = false;    ///< Whether check_nodes() has had its answer.
@@ -92,6 +92,8 @@ class DiskCopies {
   std::optional<Offer> loaded_;
   std::uint64_t target_ = 0;  ///< As in disk::next_target().
   std::uint64_t confirmed_ = 0;
+  std::uint64_t inherited_ = 0;  ///< The one that was restored from an earlier attempt's memory.
+  bool inherits_next_ = false;
   std::uint64_t stored_step_ = 0;
 };
 

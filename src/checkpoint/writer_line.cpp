@@ -72,7 +72,7 @@ void WriterLine::handle_exit() try {
     // It stays locked, so that no other thread goes on to confirm checkpoints without a writer.
     if (!line->mutex_.try_lock()) continue;
     line->catch_up();
-    if (line->ends_at_exit_) line->end(false);
+    if (line->ends_at_exit_) line->end();
   }
 } catch (const std::bad_alloc&) {
   // The writer learns of this end as of a kill.
@@ -166,7 +166,10 @@ void WriterLine::handle(Fields message, Fd attached) {
   has_told_of_silence_ = false;
   const std::string& kind = message.at(0);
   if (kind == disk::kPulse) {
+    is_greeted_ = true;
     if (attached) listener_ = std::move(attached);
+  } else if (kind == disk::kAwaitsRanks) {
+    awaits_ranks_ = true;
   } else if (kind == disk::kFarewell) {
     is_dismissed_ = true;
   } else if (kind == disk::kStatus) {
@@ -295,26 +298,48 @@ WriterLine::Answer WriterLine::ask(const char* kind, const Fields& arguments, Du
   return {disk::kFailed, {fmt::format("the writer of checkpoints on node {} keeps ending", node_)}};
 }
 
-void WriterLine::end(bool is_finished) noexcept {
+void WriterLine::await_greeting(Duration patience) {
+  const std::scoped_lock lock(mutex_);
+  if (!socket_) return;
+  await(patience, [&](bool /*is_sent*/) {
+    if (!is_greeted_) job_.check();
+    return is_greeted_;
+  });
+  if (backup_) backup_->await_greeting(patience);
+}
+
+void WriterLine::leave(bool is_finished) {
+  const std::scoped_lock lock(mutex_);
+  if (!socket_) return;
+  if (is_finished) tell({disk::kFinished});
+  close([&] {
+    job_.check();
+    return false;
+  });
+}
+
+void WriterLine::end() noexcept {
   const std::scoped_lock lock(mutex_);
   if (!socket_) return;
   try {
-    std::erase_if(letters_, [](const Letter& each) { return each.topic == kQuestion; });
-    if (is_finished) tell({disk::kFinished});
-    const bool is_written = await(setup_.patience, [&](bool is_sent) {
-      if (is_sent) ::shutdown(socket_.get(), SHUT_WR);
-      return is_dismissed_;
-    });
-    if (is_written) {
-      wait_readable(socket_, clock_now() + 3s);  // It hangs up as it exits.
-    } else {
-      log_line("the writer of checkpoints on node {} {}; the last checkpoint may not be on disk",
-               node_, find_writer() ? "does not answer" : "is gone");
-      // mpirun waits for every process that holds a rank's stderr.
-      if (const pid_t writer = find_writer().value_or(0); writer > 0) ::kill(writer, SIGKILL);
-    }
+    close([&] { return awaits_ranks_; });
   } catch (const std::bad_alloc&) {
-    // The run can then be resumed, as if this rank had been killed.
+    hang_up();  // The run can then be resumed, as if this rank had been killed.
+  }
+}
+
+void WriterLine::close(const std::function<bool()>& is_done) {
+  std::erase_if(letters_, [](const Letter& each) { return each.topic == kQuestion; });
+  const bool is_written = await(setup_.patience, [&](bool is_sent) {
+    if (is_sent) ::shutdown(socket_.get(), SHUT_WR);
+    return is_dismissed_ || is_done();
+  });
+  if (is_dismissed_) wait_readable(socket_, clock_now() + 3s);  // It hangs up as it exits.
+  if (!is_written) {
+    log_line("the writer of checkpoints on node {} {}; the last checkpoint may not be on disk",
+             node_, find_writer() ? "does not answer" : "is gone");
+    // mpirun waits for every process that holds a rank's stderr.
+    if (const pid_t writer = find_writer().value_or(0); writer > 0) ::kill(writer, SIGKILL);
   }
   hang_up();
 }

@@ -73,8 +73,14 @@ class WriterLine {
   bool deliver(Duration patience);
   /// A later failure is printed.
   Answer ask(const char* kind, const Fields& arguments, Duration patience);
-  /// Returns once the writer has written the last checkpoint. It kills one that is silent.
-  void end(bool is_finished) noexcept;
+  /// Descriptors that lie unread count against a limit of all the user's processes, and the writer
+  /// greets each rank with one.
+  void await_greeting(Duration patience);
+  /// Returns once the writer has written the last checkpoint, and has recorded the job's end. It
+  /// kills one that is silent. Throws as soon as the job fails, and end() then waits on.
+  void leave(bool is_finished);
+  /// The same without leaving, so it waits for no other rank.
+  void end() noexcept;
 
  private:
   struct Letter {
@@ -92,6 +98,7 @@ class WriterLine {
   void post(Letter letter);
   /// Reads, replaces a lost writer, and sends. Returns whether everything has been sent.
   bool catch_up();
+  void close(const std::function<bool()>& is_done);
   void hang_up();
   void handle(Fields message, Fd attached);
   /// `is_done` is given the result of catch_up().
@@ -113,6 +120,8 @@ class WriterLine {
   Answer answer_;  ///< To the question with that number.
   bool awaits_answer_ = false;
   bool is_behind_ = false;  ///< It owes kCaughtUp.
+  bool is_greeted_ = false;
+  bool awaits_ranks_ = false;  ///< The writer does, as in kAwaitsRanks.
   bool is_dismissed_ = false;
   std::uint64_t losses_ = 0;
   disk::DrainStatus status_;

@@ -3,6 +3,7 @@
 #include "base/log.hpp"
 #include "bootstrap/launcher_ending.hpp"
 #include "checkpoint/disk/finished_mark.hpp"
+#include "checkpoint/disk/owners.hpp"
 #include "checkpoint/disk/posix_storage.hpp"
 #include "checkpoint/run_end.hpp"
 #include "landfall/error.hpp"
@@ -18,6 +19,9 @@ std::vector<disk::Folder> find_jobs(disk::Storage& storage, const std::string& d
   auto jobs =
       disk::Folder::all_in(storage, path, [](const disk::DiskError& error) { throw error; });
   if (const auto own = disk::Folder::at(storage, path); own.is_used()) jobs.push_back(own);
+  for (const disk::Folder& job : jobs) {
+    if (job.has_ended()) find_owner(job, true);  // It throws if that may be another run's end.
+  }
   if (!jobs.empty()) return jobs;
   throw Error(Code::invalid_argument,
               fmt::format("no job has had '{}' as its --checkpoint-dir", dir));

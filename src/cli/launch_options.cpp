@@ -20,11 +20,27 @@ namespace {
 constexpr const char* kNoFolderVariable = "LANDFALL_NO_CHECKPOINT_DIR";
 constexpr const char* kDifferentCommandsVariable = "LANDFALL_DIFFERENT_COMMANDS";
 
+/// A path or a name can be any text, so these slips would go unnoticed.
+void check_value(const SettingSpec& spec, const std::string& text) {
+  if (text.starts_with("--")) {
+    throw Error(Code::invalid_argument,
+                fmt::format("'{}' is an option, so the {} is missing. Is a variable unset?", text,
+                            spec.value_name));
+  }
+  if (text == "~" || text.starts_with("~/")) {
+    throw Error(Code::invalid_argument,
+                fmt::format("the shell has not expanded '{}'. Write \"$HOME{}\", or ./{} for a "
+                            "folder of that name",
+                            text, text.substr(1), text));
+  }
+}
+
 void add_setting_option(CLI::App& app, const SettingSpec& spec) {
   const std::string fallback =
       *spec.fallback == '\0' ? "" : fmt::format(" (default: {})", spec.fallback);
   add_checked(app, spec.option, fmt::format("{}{} [{}]", spec.help, fallback, spec.variable),
               [&spec](const std::string& text) {
+                check_value(spec, text);
                 Settings unused;
                 spec.apply(unused, text);
                 ::setenv(spec.variable, text.c_str(), 1);

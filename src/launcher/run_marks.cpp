@@ -59,10 +59,11 @@ std::string describe_repeat(const Launch& launch, const Settings& settings) {
   const std::uint64_t line = hash_line(launch, settings.job);
   const auto folders = disk::Folder::all_in(storage, settings.checkpoint_dir);
   const auto found = std::ranges::find_if(folders, [&](const disk::Folder& each) {
-    // The job may have had its name from its script.
-    return (has_line(each, line) ||
-            (each.job_name() == settings.job && has_line(each, hash_line(launch, "")))) &&
-           each.is_finished();
+    // The job may have had its name from its script, and a full disk takes no line.
+    const bool is_own =
+        has_line(each, line) || (each.job_name() == settings.job &&
+                                 (has_line(each, hash_line(launch, "")) || !has_any_line(each)));
+    return is_own && each.is_finished();
   });
   if (found == folders.end()) return "";
   try {
@@ -89,14 +90,20 @@ std::uint64_t hash_line(const Launch& launch, const std::string& job) {
 
 bool has_line_finished(const Launch& launch, const Settings& settings) try {
   if (settings.checkpoint_dir.empty()) return false;
-  const std::string repeat = ask_disk(settings.silence, [=] {
+  // The other launchers may be waiting for this one.
+  const std::string repeat = ask_disk(settings.startup_timeout / 2, [=] {
     disk::watch_results();
     return describe_repeat(launch, settings);
   });
   if (!repeat.empty()) log_line("{}", repeat);
   return !repeat.empty();
-} catch (const disk::DiskError&) {
-  return false;  // The ranks meet the same, and report it.
+} catch (const disk::DiskError& error) {
+  // The ranks meet a lasting error too, and report it. And a run under way must outlive its disk.
+  if (!error.may_pass() || (launch.seat && launch.restarts.max_restarts > 0)) return false;
+  throw Error(Code::startup,
+              fmt::format("cannot tell whether this line has finished in {}, so nothing is "
+                          "started: {}",
+                          settings.checkpoint_dir, error.what()));
 } catch (const disk::Refusal&) {
   return false;  // A later release's folder lies there, which its own job refuses.
 }

@@ -181,6 +181,10 @@ add_restart_tests(syncs GivenUp LostWrites FailingDevices PowerCuts)
 set_tests_properties(restart.syncs.GivenUp restart.syncs.LostWrites restart.syncs.FailingDevices
                      PROPERTIES LABELS no-sanitizer)
 set_tests_properties(restart.syncs.PowerCuts ${power_cut})
+add_restart_tests(upkeep Folders Sshfs Remounts)
+add_restart_tests(disk_limits Leaving Descriptors Memory)
+set_tests_properties(restart.upkeep.Sshfs restart.upkeep.Remounts restart.disk_limits.Descriptors
+                     restart.disk_limits.Memory PROPERTIES LABELS no-sanitizer)
 if(LANDFALL_FORTRAN)
   foreach(program IN ITEMS recording_rank misusing_rank reading_rank)
     add_executable(${program} ${program}.f90)

@@ -143,20 +143,37 @@ class PowerCuts(ImageTest):
         self.image = self.make("ext4", self.dir.with_name("image"), 32)
         self.disk = self.mount_image(self.image, "before", "loop,commit=999,noauto_da_alloc")
 
-    def assert_outlives_the_power(self, name):
+    def cut_the_power(self):
         disk = os.open(self.disk, os.O_RDONLY)
         shut_down, without_flush = 0x8004587D, struct.pack("I", 2)
         fcntl.ioctl(disk, shut_down, without_flush)
         os.close(disk)
         self.kill_everything()
-        after = self.mount_image(shutil.copy(self.image, f"{self.image}.after"), "after")
-        self.assertEqual((after / name).read_text(), "step 1\n")
+        return self.mount_image(shutil.copy(self.image, f"{self.image}.after"), "after")
+
+    def assert_outlives_the_power(self, name):
+        self.assertEqual((self.cut_the_power() / name).read_text(), "step 1\n")
 
     def test_closed_files_beside_the_checkpoints(self):
         self.dir = self.disk / "saved"
         (self.disk / "snapshot").write_text("step 1\n")
         self.saver("--nodes 2", self.STEPS).await_text("the disk has it", 2)
         self.assert_outlives_the_power("snapshot")
+
+    def test_closed_files_in_a_working_folder_that_cannot_be_listed(self):
+        (self.disk / "snapshot").write_text("step 1\n")
+        self.disk.chmod(0o311)
+        self.start("setpriv", "--bounding-set=-dac_override,-dac_read_search", "env", "-C",
+                   self.disk, LANDFALL, "run", "--checkpoint-dir", self.dir, "--", SAVER,
+                   *self.STEPS.split()).await_text("the disk has it")
+        self.assert_outlives_the_power("snapshot")
+
+    def test_a_checkpoint_that_has_just_been_copied(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        self.dir = shutil.copytree(self.dir, self.disk / "saved")
+        self.saver("--nodes 2", "restore wait_for_disk await_file=never").await_text("has it", 2)
+        self.dir = self.cut_the_power() / "saved"
+        self.assert_restores(1)
 
     def test_closed_files_on_fuse(self):
         if not shutil.which("sshfs") or not SFTP_SERVER.exists():

@@ -39,6 +39,8 @@ bool is_a_writers(const std::string& name) {
 
 const ClosedFiles::FileSystem* ClosedFiles::open(const Path& folder) {
   Fd fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // One that is gone, or not yet made, stands for the file system above it.
+  if (!fd && errno == ENOENT && folder.has_relative_path()) return open(folder.parent_path());
   if (!fd && is_out_of_reach(errno)) return nullptr;
   struct stat status {};
   if (!fd || ::fstat(fd.get(), &status) != 0) fail(folder, errno);
@@ -58,8 +60,10 @@ void ClosedFiles::sync(const std::set<Path>& folders, const Path& root, Reach re
   std::set<Path> all = folders;
   if (!root.empty()) all.insert(root);
   std::set<dev_t> done;
+  bool has_closed_one = false;
   for (const Path& folder : all) {
     const FileSystem* const system = open(folder);
+    has_closed_one |= system == nullptr;
     if (system == nullptr) continue;
     const bool is_fuse = system->type == FUSE_SUPER_MAGIC;
     if (reach == Reach::own_cache && (is_fuse || system->type == NFS_SUPER_MAGIC)) continue;
@@ -68,6 +72,7 @@ void ClosedFiles::sync(const std::set<Path>& folders, const Path& root, Reach re
     sync_each(folder, system->device, INT_MAX);
     if (folder == root) sync_each(root.parent_path(), system->device, kDepthBesideRoot);
   }
+  if (has_closed_one) ::sync();  // A user may write below a folder that cannot be listed.
 }
 
 void ClosedFiles::sync_whole(const FileSystem& system, const Path& folder) {

@@ -43,7 +43,7 @@ class ClosedFiles {
     bool is_settled = false;  ///< A later change would show in its time.
   };
 
-  /// Null if the folder is missing or closed.
+  /// Null if the folder is closed to this user.
   const FileSystem* open(const Path& folder);
   void sync_whole(const FileSystem& system, const Path& folder);
   /// A FUSE server hears of fsync, but not of syncfs.

@@ -29,11 +29,12 @@ bool was_told_to_end() {
 
 void take_pieces(Desk::Line& line, const Fields& message, const std::shared_ptr<const Fd>& file) {
   for (std::size_t at = 1; at < message.size(); at += kFieldsOfAPiece) {
-    const auto read = [file, start = number_at(message, at + 2)](std::uint64_t offset,
-                                                                 std::span<std::byte> into) {
+    const auto read = [weak = std::weak_ptr(file), start = number_at(message, at + 2)](
+                          std::uint64_t offset, std::span<std::byte> into) {
       // What cannot be read fails the checksum.
-      std::ignore =
-          ::pread(file->get(), into.data(), into.size(), static_cast<off_t>(start + offset));
+      if (const auto open = weak.lock())
+        std::ignore =
+            ::pread(open->get(), into.data(), into.size(), static_cast<off_t>(start + offset));
     };
     line.arriving.emplace_back(
         number_at(message, at), number_at(message, at + 1),
@@ -70,6 +71,7 @@ void Desk::listen(Duration timeout) {
   }
   std::erase_if(orders_.held, [&](const auto& each) { return !orders_.wants(each.first); });
   std::erase_if(gathering_, [&](const auto& each) { return !orders_.wants(each.first); });
+  std::erase_if(files_, [&](const auto& each) { return !orders_.wants(each.first); });
   send_status();
   if (has_changed_) changed_.notify_one();
 }
@@ -102,6 +104,7 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
     std::shared_ptr<const Fd> file = line.memory;
     if (attached) file = std::make_shared<const Fd>(std::move(attached));
     take_pieces(line, message, file);
+    line.arriving_files.push_back(std::move(file));
   } else if (kind == kStored) {
     store(line, message);
   } else if (kind == kOrders) {
@@ -123,6 +126,8 @@ void Desk::handle(Line& line, Fields message, Fd attached) {
 void Desk::store(Line& line, const Fields& message) {
   const std::uint64_t sequence = number_at(message, 1);
   const auto pieces = std::exchange(line.arriving, {});
+  for (auto& file : std::exchange(line.arriving_files, {}))
+    files_.emplace(sequence, std::move(file));
   auto& [snapshot, ranks] = gathering_[sequence];
   snapshot.sequence = sequence;
   snapshot.step = number_at(message, 2);
@@ -193,12 +198,11 @@ Desk::Ending Desk::ending() {
 
 void Desk::dismiss() {
   const std::scoped_lock lock(mutex_);
-  // Ranks that leave wait for the folder to say so, and all others are about to leave too.
-  if (finished_ranks_ > 0) return;
   for (const Line& line : lines_) {
     if (!line.has_ended) continue;
-    send_packet(line.socket.get(), pack({kFarewell}));
-    ::shutdown(line.socket.get(), SHUT_RDWR);
+    // Ranks that leave wait for the folder to say so, unless their job fails.
+    send_packet(line.socket.get(), pack({finished_ranks_ > 0 ? kAwaitsRanks : kFarewell}));
+    if (finished_ranks_ == 0) ::shutdown(line.socket.get(), SHUT_RDWR);
   }
 }
 

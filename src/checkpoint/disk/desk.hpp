@@ -21,6 +21,7 @@ class Desk final : public DrainHost {
     std::uint64_t rank = 0;
     std::shared_ptr<const Fd> memory{};
     std::vector<std::tuple<int, std::uint64_t, Source>> arriving{};  ///< Node, rank and image.
+    std::vector<std::shared_ptr<const Fd>> arriving_files{};
     int open_questions = 0;
     bool wants_status = false;
     DrainStatus shown{};
@@ -85,6 +86,8 @@ class Desk final : public DrainHost {
   std::list<Line> lines_;
   std::deque<Request> requests_;
   std::map<std::uint64_t, Gathering> gathering_;
+  /// By sequence. Snapshots do not own them, or a slow sync would keep an earlier attempt's memory.
+  std::multimap<std::uint64_t, std::shared_ptr<const Fd>> files_;
   Orders orders_;
   DrainStatus status_;
   std::uint64_t news_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "checkpoint/disk/closed_files.hpp"
@@ -69,6 +70,11 @@ void note_line(const Folder& folder, std::uint64_t line) try {
 
 bool has_line(const Folder& folder, std::uint64_t line) {
   return folder.claim_has(folder.last_claim(), name_line(line).c_str());
+}
+
+bool has_any_line(const Folder& folder) {
+  return std::ranges::any_of(folder.storage().list(folder.path_of_claim(folder.last_claim())),
+                             [](const std::string& name) { return name.starts_with("line-"); });
 }
 
 }  // namespace landfall::disk

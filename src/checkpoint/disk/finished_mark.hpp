@@ -26,5 +26,6 @@ void mark_finished(const Folder& folder);
 /// no room for an empty file.
 void note_line(const Folder& folder, std::uint64_t line);
 bool has_line(const Folder& folder, std::uint64_t line);
+bool has_any_line(const Folder& folder);
 
 }  // namespace landfall::disk

@@ -120,9 +120,17 @@ std::optional<std::string> Folder::taken_mark(std::uint64_t number) const {
   return std::nullopt;
 }
 
+bool Folder::is_own_mark(std::uint64_t number, const std::string& file) const {
+  // A copy into a used folder leaves the marks of two runs side by side.
+  const auto marked = unless_damaged(
+      [&] { return read_claim(*storage_, path_of_claim(number) / file, sizeof(Beat)); });
+  return !marked || marked->id == claim(number).value_or(*marked).id;
+}
+
 bool Folder::has_ended() const {
-  return std::ranges::any_of(storage_->list(path_of_claim(last_claim())), [](const auto& name) {
-    return name == kEndedFile || name == kFinishedFile ||
+  const std::uint64_t last = last_claim();
+  return std::ranges::any_of(storage_->list(path_of_claim(last)), [&](const auto& name) {
+    return ((name == kEndedFile || name == kFinishedFile) && is_own_mark(last, name)) ||
            name.find(kEndedInfix) != std::string::npos ||
            name.find(kFinishedInfix) != std::string::npos;
   });
@@ -131,7 +139,8 @@ bool Folder::has_ended() const {
 bool Folder::is_finished() const {
   const std::uint64_t last = last_claim();
   const std::optional<std::string> mark = taken_mark(last);
-  if (mark ? mark->find(kFinishedInfix) == std::string::npos : !claim_has(last, kFinishedFile))
+  if (mark ? mark->find(kFinishedInfix) == std::string::npos
+           : !claim_has(last, kFinishedFile) || !is_own_mark(last, kFinishedFile))
     return false;
   // Until 0.5.1 the ranks made the mark, and these files overruled it. Beside a taken mark, only
   // those with its id do.

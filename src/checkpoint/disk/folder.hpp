@@ -23,8 +23,8 @@ struct Key {
 inline constexpr Key kAfterAll{UINT64_MAX};
 
 inline constexpr const char* kRecordFile = "record";
-/// An empty file in a checkpoint's folder, and in the job's. It tells a checkpoint that was lost
-/// from one that was never finished.
+/// An empty file in a checkpoint's folder, and an empty folder or file in the job's. It tells a
+/// checkpoint that was lost from one that was never finished.
 inline constexpr const char* kWasWholeFile = "was-whole";
 inline constexpr const char* kOwnerFile = "owner";
 // A claim has one of these five. Only a rename changes which, since that works on a full disk.
@@ -106,6 +106,9 @@ class Folder {
   std::optional<std::string> verify(const Key& key) const;
 
  private:
+  /// False if that former lease is another claim's.
+  bool is_own_mark(std::uint64_t number, const std::string& file) const;
+
   Storage* storage_;
   std::string job_name_;
   Path path_;

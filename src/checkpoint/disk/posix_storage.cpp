@@ -185,29 +185,30 @@ void PosixStorage::overwrite(const Path& file, Bytes bytes) {
   run("write", file, [&] { return write_all(fd.get(), bytes, false); });
 }
 
-void PosixStorage::drop_cached_listing(const Path& folder) {
+bool PosixStorage::drop_cached_listing(const Path& folder) {
   struct stat status {};
-  if (::stat(folder.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return;
+  if (::stat(folder.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return true;
   if (struct statfs system{}; status.st_dev != listed_device_) {
-    if (::statfs(folder.c_str(), &system) != 0) return;
+    if (::statfs(folder.c_str(), &system) != 0) return errno != ENOENT;
     listed_device_ = status.st_dev;
     is_fuse_ = system.f_type == FUSE_SUPER_MAGIC;
   }
   // Any change will do, and this one needs no room.
   constexpr std::array<timespec, 2> kAccessedNow{{{0, UTIME_NOW}, {0, UTIME_OMIT}}};
-  if (!is_fuse_ || ::utimensat(AT_FDCWD, folder.c_str(), kAccessedNow.data(), 0) == 0 ||
-      (errno != EACCES && errno != EPERM) || !is_of_a_job(folder))
-    return;
+  if (!is_fuse_ || ::utimensat(AT_FDCWD, folder.c_str(), kAccessedNow.data(), 0) == 0) return true;
+  if (errno != EACCES && errno != EPERM) return errno != ENOENT;
+  if (!is_of_a_job(folder)) return true;
   // Only its owner may make that one. The name is a probe's, so writers remove one that is left.
   std::random_device random;
   const Path probe = folder / fmt::format("tmp-{:08x}{:08x}-by-0", random(), random());
   if (::mknod(probe.c_str(), S_IFREG | 0666, 0) == 0) ::unlink(probe.c_str());
+  return true;
 }
 
 std::vector<std::string> PosixStorage::list(const Path& folder) {
   std::vector<std::string> names;
   run_read("list", folder, [&] {
-    drop_cached_listing(folder);
+    if (!drop_cached_listing(folder)) return 0;
     std::error_code error;
     names = names_in(folder, error);
     return result_of(error);
@@ -224,6 +225,18 @@ void PosixStorage::make_folder(const Path& folder) {
 void PosixStorage::sync_folder(const Path& folder) {
   const Fd fd = open_as(folder, O_RDONLY | O_DIRECTORY);
   run("sync", folder, [&] { return ::fsync(fd.get()); });
+}
+
+void PosixStorage::sync_files(const Path& folder) {
+  for (const std::string& name : list(folder)) {
+    run("sync", folder / name, [&] {
+      const Fd fd(::open((folder / name).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+      // A draft may be gone by now, and a file of the user's may be anything.
+      return (fd && ::fsync(fd.get()) == 0) || errno == ENOENT || errno == EACCES || errno == EINVAL
+                 ? 0
+                 : -1;
+    });
+  }
 }
 
 void PosixStorage::watch_output(const Path& folder) {

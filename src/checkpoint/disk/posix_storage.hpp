@@ -19,6 +19,7 @@ class PosixStorage final : public Storage {
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;
   void sync_folder(const Path& folder) override;
+  void sync_files(const Path& folder) override;
   void sync_output(const std::set<Path>& folders, const Path& root) override;
   void rename(const Path& from, const Path& to) override;
   bool remove_entry(const Path& path) override;
@@ -46,7 +47,8 @@ class PosixStorage final : public Storage {
   auto run_read(const char* action, const Path& path, Call call);
   /// sshfs and its kin would repeat a listing for many seconds. NFS and Lustre ask their server
   /// anyway, and a change to the folder would slow their other clients.
-  void drop_cached_listing(const Path& folder);
+  /// Returns false if that has shown the folder to be gone.
+  bool drop_cached_listing(const Path& folder);
   Fd open_as(const Path& path, int flags);
 
   std::atomic<std::uint64_t> activity_ = 0;

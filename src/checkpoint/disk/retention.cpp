@@ -43,14 +43,19 @@ void Retention::give_up_after(const Key& key) {
                     [&] { scribe_.discard_after(key, damaged_); });
 }
 
+void Retention::sync_again(const Key& key) const {
+  const Folder& folder = tenancy_.folder();
+  folder.storage().sync_files(folder.path_of(key));
+  folder.storage().sync_folder(folder.path_of(key));
+}
+
 void Retention::count_restored() {
   if (!restored_) return;
   const std::pair restored = *restored_;
   const Folder& folder = tenancy_.folder();
   reporter_.guarded(fmt::format("the checkpoint of step {} may not be on disk", restored.second),
                     [&] {
-                      // Its writer may have been killed between the record and these.
-                      folder.storage().sync_folder(folder.path_of(restored.first));
+                      sync_again(restored.first);
                       folder.storage().sync_folder(folder.path());
                       count(restored.first, restored.second);
                       auto older = find_sound(restored.first);
@@ -58,7 +63,7 @@ void Retention::count_restored() {
                            older = find_sound(older->first))
                         note_double(older->first);
                       if (older) {
-                        folder.storage().sync_folder(folder.path_of(older->first));
+                        sync_again(older->first);
                         last_but_one_ = std::max(last_but_one_, older->first);
                       }
                       restored_.reset();

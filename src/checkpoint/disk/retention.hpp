@@ -45,6 +45,8 @@ class Retention {
   void note_double(const Key& key);
   /// The newest before `limit` that is not known to be damaged.
   std::optional<std::pair<Key, Record>> find_sound(const Key& limit);
+  /// It may be a fresh copy, or its writer may have been killed just after the record.
+  void sync_again(const Key& key) const;
   void count_restored();
   /// Counts those that became whole unseen, or whose last sync failed. They would keep their room.
   void recount();

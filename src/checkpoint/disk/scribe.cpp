@@ -223,10 +223,10 @@ bool Scribe::seal(std::uint64_t sequence) {
 
 void Scribe::mark_whole(const Key& key) {
   const Path home = folder_.path_of(key);
-  for (const Path& each : {folder_.path(), home}) {
-    if (!exists(each / kWasWholeFile)) storage_.create(each / kWasWholeFile);
-  }
+  if (!exists(home / kWasWholeFile)) storage_.create(home / kWasWholeFile);
   storage_.remove(home / kPassedOverFile);
+  // As a file, it would be the first to go in a purge of old files.
+  if (!folder_.was_whole()) storage_.make_folder(folder_.path() / kWasWholeFile);
 }
 
 void Scribe::mark_passed_over(const Key& key) {

@@ -23,6 +23,8 @@ struct DiskError : std::runtime_error {
   bool is_damage() const { return number == EBADMSG || number == ENOENT; }
   /// A shared file system answers ESTALE for what another machine has removed.
   bool is_absence() const { return number == ENOENT || number == ESTALE; }
+  /// Whether the disk or its server may recover by itself.
+  bool may_pass() const { return number == EIO || number == ESTALE || number == ETIMEDOUT; }
   bool is_lack_of_room() const { return number == ENOSPC || number == EDQUOT; }
 
   int number;  ///< An errno, or EBADMSG for wrong contents.
@@ -80,6 +82,8 @@ class Storage {
   /// It may exist. Its parent must.
   virtual void make_folder(const Path& folder) = 0;
   virtual void sync_folder(const Path& folder) = 0;
+  /// Those in the folder, whoever has written them.
+  virtual void sync_files(const Path& folder) = 0;
   /// As ClosedFiles::sync.
   virtual void sync_output(const std::set<Path>& folders, const Path& root) = 0;
   /// Within one folder. It replaces a file, but no folder that holds anything.

@@ -50,7 +50,7 @@ void Tenancy::take(Right right, const Patience& patience) {
   const std::uint64_t number = folder_.newest_claim();
   if (const auto last = folder_.claim(number); last && last->id == claim_.id) {
     // An earlier try got this far, or a writer that has since been killed.
-    if (folder_.taken_mark(number)) throw Superseded(folder_);
+    if (folder_.taken_mark(number)) give_way();
     claim_ = *last;
     follows_ = number - 1;
     next_ = number;
@@ -113,6 +113,16 @@ std::string Tenancy::own_mark() const {
 }
 
 std::string Tenancy::pending_mark() const { return own_mark() + "-pending"; }
+
+void Tenancy::give_way() const {
+  const std::uint64_t newest = folder_.newest_claim();
+  const std::optional<std::string> mark = folder_.taken_mark(newest);
+  const Claim last = folder_.claim(newest).value_or(Claim{});
+  if (claim_.run == 0 || (mark ? !mark->starts_with(own_mark()) : last.run != claim_.run))
+    throw Superseded(folder_);
+  if (is_held() && !mark && last.attempt < claim_.attempt) throw Remounted(folder_);
+  throw Superseded(folder_, "a restart of this run");
+}
 
 std::set<std::uint64_t> Tenancy::past_runs() const {
   std::set<std::uint64_t> runs;
@@ -291,11 +301,11 @@ void Tenancy::check() const {
     if (newest == follows_ ? folder_.taken_mark(newest).value_or(own_mark()) == own_mark()
                            : folder_.claim(newest).value_or(Claim{}).id == claim_.id)
       return;
-    throw Superseded(folder_);
+    give_way();
   }
   if (newest > number_ || folder_.claim(newest).value_or(claim_).id != claim_.id ||
       folder_.taken_mark(number_))
-    throw Superseded(folder_);
+    give_way();
   if (newest < number_) throw DiskError(EIDRM, lease().parent_path().string() + " is gone");
 }
 

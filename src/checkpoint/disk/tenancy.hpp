@@ -11,8 +11,15 @@ inline constexpr std::uint64_t kNoViewYet = 1;
 inline constexpr std::uint64_t kViewWasRefused = 2;
 
 struct Superseded : Refusal {
-  explicit Superseded(const Folder& folder)
-      : Refusal("a later job has taken over " + folder.path().string()) {}
+  explicit Superseded(const Folder& folder, const std::string& successor = "a later job")
+      : Refusal(successor + " has taken over " + folder.path().string()) {}
+};
+
+/// This job's claim was made where a disk was missing, and that is back. It ends the writer, since
+/// a new one claims the folder as a restart does.
+struct Remounted : std::runtime_error {
+  explicit Remounted(const Folder& folder)
+      : runtime_error(folder.path().string() + " is back, as an earlier attempt has left it") {}
 };
 
 /// One Job's use of a folder. Claims are numbered, and only the newest may add checkpoints.
@@ -74,6 +81,8 @@ class Tenancy {
   std::string own_mark() const;
   /// The same, until it has seen that the last job has added nothing.
   std::string pending_mark() const;
+  /// For a job that has found another claim or mark than its own.
+  [[noreturn]] void give_way() const;
   std::uint64_t view_of(std::uint64_t newest) const;
   bool is_superseded(std::uint64_t newest, Right right) const;
   void examine(std::uint64_t newest, Right right, const Patience& patience);

@@ -125,7 +125,7 @@ class Writer {
 
   void work() {
     std::ignore = ::nice(kNiceness);  // On Linux, only for this thread.
-    for (const Path& each : {Path("."), folder_.root().parent_path()}) storage_.watch_output(each);
+    for (const Path& each : {Path("."), folder_.root()}) storage_.watch_output(each);
     std::optional<Duration> pause;
     std::optional<std::uint64_t> closed_at;
     std::uint64_t confirmed = 0;

@@ -96,6 +96,8 @@ inline constexpr const char* kStatus = "status";
 /// None. Tells a rank that waits that the disk still answers. It also follows each kOrders, and
 /// kHello with the listening socket attached.
 inline constexpr const char* kPulse = "pulse";
+/// None. The last checkpoint is dealt with, and the run's end now depends on other ranks.
+inline constexpr const char* kAwaitsRanks = "awaits ranks";
 /// None. It has done what it can for the last checkpoint. One that hangs up without this was
 /// killed.
 inline constexpr const char* kFarewell = "farewell";

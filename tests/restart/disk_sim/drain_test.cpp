@@ -57,6 +57,16 @@ TEST_F(OneWriter, ReportsNoCheckpointThatAnotherNodeIsRemoving) {
   EXPECT_FALSE(drain_.is_on_disk(1));
 }
 
+TEST_F(OneWriter, DoesNotTakeARestartOfItsRunForAnotherJob) {
+  disk::Claim claim = tenancy_.claim();
+  ++claim.id;
+  ++claim.attempt;
+  disk::Tenancy(tenancy_.folder(), claim).take(disk::Tenancy::Right::resume, {});
+  EXPECT_FALSE(drain_.flush(1));
+  EXPECT_EQ(said_,
+            "no more checkpoints go to disk: a restart of this run has taken over /disk/sea");
+}
+
 TEST_F(OneWriter, RemovesOldCheckpointsThoughRequestsLeaveItNoPause) {
   disk::Snapshot snapshot = *read_.held.at(1);
   for (std::uint64_t step = 1; step <= 6; ++step) {

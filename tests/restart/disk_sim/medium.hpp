@@ -52,7 +52,8 @@ class Mount final : public disk::Storage {
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;
   void sync_folder(const Path& folder) override;
-  /// Simulated ranks have no output.
+  /// Nobody copies a simulated folder, and its ranks have no output.
+  void sync_files(const Path& /*folder*/) override {}
   void sync_output(const std::set<Path>& /*folders*/, const Path& /*root*/) override {}
   void rename(const Path& from, const Path& to) override;
   bool remove_entry(const Path& path) override;

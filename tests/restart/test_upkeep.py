@@ -1,0 +1,91 @@
+"""What operators, and the systems around a job, do to its folder of checkpoints."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from harness import FINISHED_BEFORE, LANDFALL, main, status_of
+from test_disk import SAVER, DiskTest
+from test_file_systems import MountTest, SshfsTest
+
+
+class Folders(DiskTest):
+    def test_an_unpacked_backup_does_not_take_on_the_mark_of_another_run(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        backup = self.dir.rename(self.dir.with_name("backup"))
+        self.run_saver("--nodes 2", "restore save=7")
+        others = self.newest()
+        shutil.copytree(backup, self.dir, dirs_exist_ok=True)
+        self.assertNotEqual(self.start(LANDFALL, "finished", self.dir).finish(), 0)
+        self.assert_refuses("the files of two runs")
+        shutil.rmtree(others)
+        self.assertIn("restored 1 whole", self.run_saver("--nodes 2", "restore save=7"))
+
+    def test_a_purge_of_old_files_does_not_make_a_run_begin_afresh(self):
+        self.run_saver("--nodes 2", "save=1 unfinished")
+        subprocess.run(["find", self.dir, "-type", "f", "!", "-name", "released", "-delete"])
+        self.listing(status=1)
+        self.fails(self.saver("--nodes 2", "restore"), "is damaged or missing")
+
+    def test_a_finished_run_is_not_started_though_its_line_found_no_room(self):
+        self.run_saver("--nodes 2", "save=1")
+        for line in self.dir.glob("*/claim-*/line-*"):
+            line.unlink()
+        self.assertEqual(self.saver("--nodes 2", "save=1").finish(), FINISHED_BEFORE)
+
+    def test_a_slip_in_the_option_makes_no_folder(self):
+        for option, cause in (("--checkpoint-dir --max-restarts=3", "the DIR is missing"),
+                              ("--checkpoint-dir=~/saved", "has not expanded")):
+            self.fails(self.launch(option, SAVER, "save=1"), cause, status=2)
+
+
+class Sshfs(SshfsTest):
+    def test_a_folder_that_another_machine_has_removed_has_not_finished(self):
+        real, self.dir = self.dir, self.machines[0]
+        self.run_saver("--nodes 2", "restore save=1")
+        self.assertEqual(self.start(LANDFALL, "finished", self.dir).finish(), 0)
+        shutil.rmtree(real)
+        self.assertEqual(self.start(LANDFALL, "finished", self.dir).finish(), 2)
+
+    def test_nothing_is_started_while_the_disk_does_not_say_whether_the_line_has_finished(self):
+        self.dir = self.machines[0]
+        self.run_saver("--nodes 2", "say=began save=1")
+        servers = [int(each.name) for each in Path("/proc").glob("[0-9]*")
+                   if status_of(each.name, "Name") == "sshfs" and self.is_own(each)]
+        self.freeze(servers)
+        try:
+            job = self.saver("--nodes 2 --startup-timeout 2s", "say=began save=1")
+            job.await_text("cannot tell whether this line has finished")
+        finally:
+            self.signal_all(servers, signal.SIGCONT)
+        self.assertEqual(job.finish(), 2)
+        self.assertNotIn("began", job.text)
+
+    def is_own(self, process):
+        try:
+            return os.fsencode(self.folder) in (process / "cmdline").read_bytes()
+        except OSError:
+            return False
+
+
+class Remounts(MountTest):
+    def test_a_run_that_has_restarted_without_its_disk_goes_back_to_it(self):
+        disk = self.dir.parent
+        self.dir = self.mount("mount", "--bind", disk, self.folder / "scratch")
+        job = self.saver("--nodes 2 --max-restarts 1", "restore save=1#0 wait_for_disk#0 "
+                         "await_file=gone raise=9@1#0 barrier save=2 wait_for_disk "
+                         "await_file=back save=3 wait_for_disk unfinished")
+        job.await_text("the disk has it", 2)
+        subprocess.run(["umount", "--lazy", self.dir.parent], check=True)
+        self.touch("gone")
+        job.await_text("the disk has it", 4)
+        subprocess.run(["mount", "--bind", disk, self.dir.parent], check=True)
+        self.touch("back")
+        self.assertNotIn("a later job", self.succeeds(job))
+        self.assert_restores(3)
+
+
+if __name__ == "__main__":
+    main()
