@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -12,29 +13,48 @@ namespace landfall::mpi {
 namespace {
 
 struct Envelope {
-  int combiner = MPI_UNDEFINED;  ///< The call that made the type, unless that took large counts.
-  int integers = 0;
-  int addresses = 0;
+  int combiner = MPI_UNDEFINED;  ///< The call that made the type.
+  MPI_Count integers = 0;
+  MPI_Count addresses = 0;
+  MPI_Count large_counts = 0;
 };
 
 Envelope envelope_of(MPI_Datatype type) {
   Envelope envelope;
 #if MPI_VERSION >= 4
-  MPI_Count integers = 0;
-  MPI_Count addresses = 0;
-  MPI_Count large_counts = 0;
   MPI_Count types = 0;
-  check(PMPI_Type_get_envelope_c(type, &integers, &addresses, &large_counts, &types,
-                                 &envelope.combiner));
-  if (large_counts > 0) return {};
-  envelope.integers = static_cast<int>(integers);
-  envelope.addresses = static_cast<int>(addresses);
+  check(PMPI_Type_get_envelope_c(type, &envelope.integers, &envelope.addresses,
+                                 &envelope.large_counts, &types, &envelope.combiner));
 #else
+  int integers = 0;
+  int addresses = 0;
   int types = 0;
-  check(PMPI_Type_get_envelope(type, &envelope.integers, &envelope.addresses, &types,
-                               &envelope.combiner));
+  check(PMPI_Type_get_envelope(type, &integers, &addresses, &types, &envelope.combiner));
+  envelope.integers = integers;
+  envelope.addresses = addresses;
 #endif
   return envelope;
+}
+
+/// The numbers that a type of one `part` was made with, in the order of the call's parameters.
+std::vector<std::int64_t> arguments_of(MPI_Datatype type, const Envelope& envelope,
+                                       MPI_Datatype& part) {
+  std::vector<int> integers(envelope.integers + 1);
+  std::vector<MPI_Aint> addresses(envelope.addresses + 1);
+  std::vector<MPI_Count> large_counts(envelope.large_counts + 1);
+#if MPI_VERSION >= 4
+  check(PMPI_Type_get_contents_c(type, envelope.integers, envelope.addresses, envelope.large_counts,
+                                 1, integers.data(), addresses.data(), large_counts.data(), &part));
+#else
+  check(PMPI_Type_get_contents(type, static_cast<int>(envelope.integers),
+                               static_cast<int>(envelope.addresses), 1, integers.data(),
+                               addresses.data(), &part));
+#endif
+  std::vector<std::int64_t> all(integers.begin(), integers.end() - 1);
+  all.insert(all.end(), addresses.begin(), addresses.end() - 1);
+  // Those of a subarray stand between its dimensions and its order. The others have no integers.
+  all.insert(all.begin() + (all.empty() ? 0 : 1), large_counts.begin(), large_counts.end() - 1);
+  return all;
 }
 
 bool is_predefined(int combiner) {
@@ -57,38 +77,29 @@ class Repetition {
   }
 
   Repetition(MPI_Datatype type, const Envelope& envelope)
-      : combiner_(envelope.combiner),
-        integers_(envelope.integers + 1),
-        addresses_(envelope.addresses + 1) {
-    check(PMPI_Type_get_contents(type, envelope.integers, envelope.addresses, 1, integers_.data(),
-                                 addresses_.data(), &part_));
-  }
+      : combiner_(envelope.combiner), arguments_(arguments_of(type, envelope, part_)) {}
   Repetition(const Repetition&) = delete;
   Repetition& operator=(const Repetition&) = delete;
   ~Repetition() { release(part_); }
 
   MPI_Datatype part() const { return part_; }
-  bool descends() const {
-    return (combiner_ == MPI_COMBINER_VECTOR && integers_[2] < 0) ||
-           (combiner_ == MPI_COMBINER_HVECTOR && addresses_[0] < 0);
-  }
+  bool descends() const { return is_vector() && arguments_[2] < 0; }
 
   /// Turns the grid of one part, whose extent is given, into that of the type.
   void apply(Grid& grid, std::int64_t extent) const {
-    if (combiner_ == MPI_COMBINER_CONTIGUOUS) grid.repeat(integers_[0], extent);
-    if (combiner_ == MPI_COMBINER_VECTOR || combiner_ == MPI_COMBINER_HVECTOR) {
-      grid.repeat(integers_[1], extent);
-      grid.repeat(integers_[0],
-                  combiner_ == MPI_COMBINER_VECTOR ? integers_[2] * extent : addresses_[0]);
+    if (combiner_ == MPI_COMBINER_CONTIGUOUS) grid.repeat(arguments_[0], extent);
+    if (is_vector()) {
+      grid.repeat(arguments_[1], extent);
+      grid.repeat(arguments_[0], arguments_[2] * (combiner_ == MPI_COMBINER_VECTOR ? extent : 1));
     }
     if (combiner_ != MPI_COMBINER_SUBARRAY) return;
-    const int dimensions = integers_[0];
-    const int* sizes = &integers_[1];
-    const int* subsizes = sizes + dimensions;
-    const int* starts = subsizes + dimensions;
+    const std::int64_t dimensions = arguments_[0];
+    const std::int64_t* sizes = &arguments_[1];
+    const std::int64_t* subsizes = sizes + dimensions;
+    const std::int64_t* starts = subsizes + dimensions;
     const bool last_is_fastest = starts[dimensions] == MPI_ORDER_C;
-    for (int i = 0; i < dimensions; ++i) {
-      const int d = last_is_fastest ? dimensions - 1 - i : i;
+    for (std::int64_t i = 0; i < dimensions; ++i) {
+      const std::int64_t d = last_is_fastest ? dimensions - 1 - i : i;
       grid.shift(starts[d] * extent);
       grid.repeat(subsizes[d], extent);
       extent *= sizes[d];
@@ -96,10 +107,13 @@ class Repetition {
   }
 
  private:
+  bool is_vector() const {
+    return combiner_ == MPI_COMBINER_VECTOR || combiner_ == MPI_COMBINER_HVECTOR;
+  }
+
   int combiner_;
-  std::vector<int> integers_;
-  std::vector<MPI_Aint> addresses_;
   MPI_Datatype part_ = MPI_DATATYPE_NULL;
+  std::vector<std::int64_t> arguments_;
 };
 
 /// Equal size and extent do not show that: an indexed type can reorder without leaving a gap.
@@ -110,6 +124,45 @@ bool is_in_order(MPI_Datatype type) {
   if (!Repetition::made(envelope)) return false;
   const Repetition repetition(type, envelope);
   return !repetition.descends() && describe(repetition.part()).is_plain(2);
+}
+
+/// Holds a type that is committed, and equal to one of the program's.
+struct Reference {
+  Reference() = default;
+  Reference(const Reference&) = delete;
+  Reference& operator=(const Reference&) = delete;
+  ~Reference() {
+    if (handle != MPI_DATATYPE_NULL) PMPI_Type_free(&handle);
+  }
+
+  MPI_Datatype handle = MPI_DATATYPE_NULL;
+};
+using Kept = std::shared_ptr<Reference>;
+
+/// A type gives out a reference to its part. A new type would have to be committed, for which
+/// MPICH 4.0 leaks, and MPI_Type_dup would run the callbacks of the program's attributes.
+Kept refer_to(MPI_Datatype type) {
+  Kept kept = std::make_shared<Reference>();
+  MPI_Datatype holder = MPI_DATATYPE_NULL;
+  check(PMPI_Type_contiguous(1, type, &holder));
+  const ScopeExit frees([&] { PMPI_Type_free(&holder); });
+  int count = 0;
+  MPI_Aint no_address = 0;
+  check(PMPI_Type_get_contents(holder, 1, 0, 1, &count, &no_address, &kept->handle));
+  check(PMPI_Type_commit(&kept->handle));  // It may be a copy.
+  return kept;
+}
+
+/// Of an attribute that owns a Kept.
+int make_key() {
+  const auto drop = [](MPI_Datatype /*type*/, int /*key*/, void* attribute,
+                       void* /*state*/) -> int {
+    delete static_cast<Kept*>(attribute);
+    return MPI_SUCCESS;
+  };
+  int key = MPI_KEYVAL_INVALID;
+  check(PMPI_Type_create_keyval(MPI_TYPE_NULL_COPY_FN, drop, &key, nullptr));
+  return key;
 }
 
 }  // namespace
@@ -145,16 +198,22 @@ std::optional<Grid> grid_of(const Datatype& type, std::int64_t count) {
 
 std::shared_ptr<void> keep(Datatype& type) {
   if (is_predefined(envelope_of(type.handle).combiner)) return nullptr;
-  // A type gives out a reference to its part. A new type would have to be committed, for which
-  // MPICH 4.0 leaks, and MPI_Type_dup would run the callbacks of the program's attributes.
-  MPI_Datatype holder = MPI_DATATYPE_NULL;
-  check(PMPI_Type_contiguous(1, type.handle, &holder));
-  const ScopeExit frees([&] { PMPI_Type_free(&holder); });
-  int count = 0;
-  MPI_Aint no_address = 0;
-  check(PMPI_Type_get_contents(holder, 1, 0, 1, &count, &no_address, &type.handle));
-  check(PMPI_Type_commit(&type.handle));  // It may be a copy.
-  return {nullptr, [copy = type.handle](void* /*nothing*/) { release(copy); }};
+  static std::mutex mutex;
+  static const int kKey = make_key();
+  const std::scoped_lock lock(mutex);
+  Kept* known = nullptr;
+  int is_known = 0;
+  check(PMPI_Type_get_attr(type.handle, kKey, &known, &is_known));
+  const Kept kept = is_known != 0 ? *known : refer_to(type.handle);
+  // Open MPI has made a copy, which takes longer than an exchange where a type lists its places.
+  // A reference of MPICH's would keep the type that holds it for ever.
+  if (is_known == 0 && kept->handle != type.handle) {
+    auto attribute = std::make_unique<Kept>(kept);
+    check(PMPI_Type_set_attr(type.handle, kKey, attribute.get()));
+    std::ignore = attribute.release();
+  }
+  type.handle = kept->handle;
+  return kept;
 }
 
 }  // namespace landfall::mpi

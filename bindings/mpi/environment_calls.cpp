@@ -1,5 +1,7 @@
 // MPI's calls that start and end it.
 
+#include <cstdio>
+
 #include "failure.hpp"
 #include "interpose.hpp"
 #include "runtime.hpp"
@@ -23,11 +25,24 @@ void stop_after_other_callbacks() {
   check(PMPI_Comm_set_attr(MPI_COMM_SELF, key, nullptr));
 }
 
+/// Such a program revokes and shrinks communicators after a fault, which would end the job.
+bool mends_itself() {
+  const auto* has_ulfm = static_cast<const bool*>(mpi_symbol("ompi_ftmpi_enabled"));
+  return has_ulfm != nullptr && *has_ulfm;
+}
+
+void stand_aside() {
+  int rank = 0;
+  check(PMPI_Comm_rank(MPI_COMM_WORLD, &rank));
+  if (rank == 0) std::fputs("landfall: ULFM is turned on, so all calls are left to MPI\n", stderr);
+}
+
 template <Name name, class... Arguments>
 int init(Arguments... arguments) {
   const int status = call_mpi<name>(arguments...);
   if (status != MPI_SUCCESS || Runtime::current() != nullptr) return status;
   return status_of(name.text, MPI_COMM_WORLD, [] {
+    if (mends_itself()) return stand_aside();
     Runtime::start();
     stop_after_other_callbacks();
   });

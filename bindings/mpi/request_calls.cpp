@@ -13,9 +13,9 @@ namespace {
 /// Runs `call` with a request of MPI's own, which is in progress, in the place of `handle`.
 template <class Call>
 int with_unfinished(MPI_Request& handle, Call call) {
-  const auto query = [](void* /*state*/, MPI_Status* /*status*/) { return MPI_SUCCESS; };
-  const auto free = [](void* /*state*/) { return MPI_SUCCESS; };
-  const auto cancel = [](void* /*state*/, int /*complete*/) { return MPI_SUCCESS; };
+  const auto query = [](void* /*state*/, MPI_Status* /*status*/) -> int { return MPI_SUCCESS; };
+  const auto free = [](void* /*state*/) -> int { return MPI_SUCCESS; };
+  const auto cancel = [](void* /*state*/, int /*complete*/) -> int { return MPI_SUCCESS; };
   MPI_Request unfinished = MPI_REQUEST_NULL;
   if (const int status = PMPI_Grequest_start(query, free, cancel, nullptr, &unfinished))
     return status;
@@ -68,12 +68,15 @@ int test_any_of(Batch& batch, int count, MPI_Request* handles, int* index, int* 
     batch.complete(*carried, status);
     return batch.result();
   }
+  const int error_field = status != MPI_STATUS_IGNORE ? status->MPI_ERROR : MPI_SUCCESS;
   const int result = call_mpi<name>(count, handles, index, done, status);
   if (result != MPI_SUCCESS) return result;
   if (*index != MPI_UNDEFINED) {
     batch.note_completed(*index);
   } else if (!batch.active().empty()) {
     if (*done != 0) batch.note_mpi_is_idle();
+    // MPI has seen only inactive requests, and may have written an empty status.
+    if (status != MPI_STATUS_IGNORE) status->MPI_ERROR = error_field;
     *done = 0;
     batch.progress().tick();
   }

@@ -12,8 +12,11 @@ namespace {
 
 /// Longer than a model's time step.
 constexpr auto kLongestKept = std::chrono::seconds(30);
-
-constexpr auto kSizeOf = [](const auto& spare) { return spare.allocation.bytes().size(); };
+/// A larger buffer is kept only once a second call has needed it.
+constexpr std::size_t kMostKeptAtOnce = 8 << 20;
+/// A buffer serves no call that needs under this part of it, or small calls would keep it for ever.
+constexpr std::size_t kMostOversize = 2;
+constexpr std::size_t kHarmlessBytes = 1 << 20;
 
 }  // namespace
 
@@ -21,6 +24,7 @@ Scratch::Buffer& Scratch::Buffer::operator=(Buffer&& other) noexcept {
   std::swap(owner_, other.owner_);
   std::swap(allocation_, other.allocation_);
   std::swap(size_, other.size_);
+  std::swap(is_kept_, other.is_kept_);
   return *this;
 }
 
@@ -28,9 +32,10 @@ Scratch::Buffer::~Buffer() {
   if (size_ == 0) return;
   const std::scoped_lock lock(owner_->mutex_);
   std::vector<Spare>& spares = owner_->spares_;
-  const auto place = std::ranges::lower_bound(spares, allocation_.bytes().size(), {}, kSizeOf);
+  const std::size_t size = allocation_.bytes().size();
   try {
-    spares.insert(place, {std::move(allocation_), Clock::now()});
+    spares.insert(std::ranges::lower_bound(spares, size, {}, &Spare::size),
+                  {is_kept_ ? std::move(allocation_) : Allocation(), size, Clock::now()});
   } catch (const std::bad_alloc&) {
     // It goes back to the job instead.
   }
@@ -39,20 +44,24 @@ Scratch::Buffer::~Buffer() {
 Scratch::Buffer Scratch::take(std::size_t size) {
   if (size == 0) return {};
   const std::scoped_lock lock(mutex_);
-  Allocation allocation;
-  const auto fit = std::ranges::lower_bound(spares_, size, {}, kSizeOf);
-  if (fit != spares_.end()) {
-    allocation = std::move(fit->allocation);
-    spares_.erase(fit);
-  } else {
-    // The new one takes the place of one that is too small, so growing calls leave no trail.
-    if (!spares_.empty()) spares_.pop_back();
-    allocation = job_.allocate_private_bytes(size);
-  }
+  const auto fit = std::ranges::lower_bound(spares_, size, {}, &Spare::size);
+  const bool fits =
+      fit != spares_.end() && fit->size <= std::max(kMostOversize * size, kHarmlessBytes);
+  // A new one takes the place of one that is too small, so growing calls leave no trail.
+  const auto used = fits || fit == spares_.begin() ? fit : fit - 1;
+  const bool is_regular = fits || (used != fit && kMostOversize * used->size >= size);
+  Allocation allocation = fits ? std::move(fit->allocation) : Allocation();
+  if (fits || used != fit) spares_.erase(used);
+  if (allocation.bytes().empty()) allocation = job_.allocate_private_bytes(size);
+  return {*this, std::move(allocation), size, is_regular || size <= kMostKeptAtOnce};
+}
+
+void Scratch::tidy() {
+  const std::scoped_lock lock(mutex_);
+  if (spares_.empty()) return;
   std::erase_if(spares_, [limit = Clock::now() - kLongestKept](const Spare& spare) {
     return spare.since < limit;
   });
-  return {*this, std::move(allocation), size};
 }
 
 void Scratch::require_addresses(const Team& team, std::span<const std::uint64_t> bytes,

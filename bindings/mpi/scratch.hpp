@@ -17,8 +17,8 @@ class Scratch {
   class Buffer {
    public:
     Buffer() = default;
-    Buffer(Scratch& owner, Allocation allocation, std::size_t size)
-        : owner_(&owner), allocation_(std::move(allocation)), size_(size) {}
+    Buffer(Scratch& owner, Allocation allocation, std::size_t size, bool is_kept)
+        : owner_(&owner), allocation_(std::move(allocation)), size_(size), is_kept_(is_kept) {}
     Buffer& operator=(Buffer&& other) noexcept;
     ~Buffer();
 
@@ -28,11 +28,14 @@ class Scratch {
     Scratch* owner_ = nullptr;
     Allocation allocation_;
     std::size_t size_ = 0;
+    bool is_kept_ = false;
   };
 
   explicit Scratch(Job& job) : job_(job) {}
 
   Buffer take(std::size_t size);
+  /// Gives back what has long lain unused. Call it now and then.
+  void tidy();
   /// Throws MPI_ERR_NO_MEM unless this rank has the addresses to map `bytes[member]` of each
   /// neighbour's buffers, which take `reach` bytes in all. A step that lacks them ends the job.
   void require_addresses(const Team& team, std::span<const std::uint64_t> bytes,
@@ -42,7 +45,8 @@ class Scratch {
   using Clock = std::chrono::steady_clock;
 
   struct Spare {
-    Allocation allocation;
+    Allocation allocation;  ///< Empty if only its size is remembered.
+    std::size_t size;
     Clock::time_point since;
   };
 

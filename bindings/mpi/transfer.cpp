@@ -36,7 +36,7 @@ void Transfer::begin(const Series& series, bool vetoes, Launch launch) {
   }
   packed_send_ = {};
   Area receive;
-  if (call_.receive.plain() && !call_.keeps_own_block) {
+  if (lands_in_place()) {
     receive = call_.receive.area();
   } else {
     packed_receive_ = scratch_.take(call_.receive.total_size());
@@ -74,18 +74,34 @@ Transfer::Retry Transfer::make_retry(const Series& series, RoundsVote vote) cons
 /// Launches a step that sends the blocks again, at the sizes that their senders gave. After start()
 /// it makes no MPI call, since a send side that is still to be packed is plain.
 template <class Launch>
-void Transfer::resend(int members, const std::vector<std::uint64_t>& incoming, Launch launch) {
+void Transfer::resend(const Team& team, const std::vector<std::uint64_t>& incoming, Launch launch) {
+  const int members = team.size();
   const std::vector<std::uint64_t> outgoing = call_.bytes_to_each(members);
-  Area send = packed_send();
-  if (call_.send.sizes().size() == 1) send.offsets.resize(members);
-  packed_receive_ = {};
-  packed_receive_ = scratch_.take(std::reduce(incoming.begin(), incoming.end()));
-  received_sizes_ = is_scatter(call_.operation) ? std::vector{incoming[call_.root]} : incoming;
-  launch({.pattern = Pattern::alltoallv,
-          .send = send.bytes,
-          .receive = packed_receive_.bytes(),
-          .send_layout = {outgoing, send.offsets},
-          .receive_layout = {incoming}});
+  const auto launch_between = [&](Area send, Area receive) {
+    if (call_.send.sizes().size() == 1) send.offsets.resize(members);
+    if (receive.offsets.size() == 1) receive.offsets.resize(members);
+    launch({.pattern = Pattern::alltoallv,
+            .send = send.bytes,
+            .receive = receive.bytes,
+            .send_layout = {outgoing, send.offsets},
+            .receive_layout = {incoming, receive.offsets}});
+  };
+  const auto packed_receive = [&] {
+    packed_receive_ = {};
+    packed_receive_ = scratch_.take(std::reduce(incoming.begin(), incoming.end()));
+    received_sizes_ = is_scatter(call_.operation) ? std::vector{incoming[call_.root]} : incoming;
+    return Area{packed_receive_.bytes(), {}};
+  };
+  const bool packs =
+      !call_.send.plain() || !packed_send_.bytes().empty() || call_.overwrites_send(team.rank());
+  try {
+    return launch_between(packs ? packed_send() : call_.send.area(),
+                          lands_in_place() ? call_.receive.area() : packed_receive());
+  } catch (const Error& error) {
+    if (error.code() != Code::invalid_argument) throw;
+  }
+  // MPIs take layouts that a step refuses, such as receive blocks that overlap.
+  launch_between(packed_send(), packed_receive());
 }
 
 bool Transfer::run_again(const Series& series, Progress& progress, int needed_rounds,
@@ -103,7 +119,7 @@ bool Transfer::run_again(const Series& series, Progress& progress, int needed_ro
   }
   if (count == 0) {
     buffers = {};
-    resend(retry.team.size(), incoming, run);
+    resend(retry.team, incoming, run);
     return true;
   }
   packed_receive_ = {};
@@ -170,7 +186,7 @@ bool Transfer::run_steps(Await is_done) try {
     if (const auto next = retry_->negotiation.next_step()) {
       start(*next);
     } else if (!std::exchange(retry_->has_resent, true)) {
-      resend(retry_->team.size(), retry_->negotiation.result().incoming, start);
+      resend(retry_->team, retry_->negotiation.result().incoming, start);
     }
   }
   return true;
@@ -223,6 +239,7 @@ void Transfer::finish() {
   }
   packed_send_ = {};
   packed_receive_ = {};
+  scratch_.tidy();
 }
 
 }  // namespace landfall::mpi

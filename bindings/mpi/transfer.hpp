@@ -60,9 +60,10 @@ class Transfer {
   template <class Await>
   bool run_steps(Await is_done);
   Area packed_send();
+  bool lands_in_place() const { return call_.receive.plain() && !call_.keeps_own_block; }
   Retry make_retry(const Series& series, RoundsVote vote) const;
   template <class Launch>
-  void resend(int members, const std::vector<std::uint64_t>& incoming, Launch launch);
+  void resend(const Team& team, const std::vector<std::uint64_t>& incoming, Launch launch);
   bool run_again(const Series& series, Progress& progress, int needed_rounds,
                  Rounds::Buffers& buffers);
 

@@ -42,10 +42,13 @@ function(add_c_tests library)
   add_dependencies(${mpi}_tests landfall_mpi)
 
   set(all_carried "carried ([1-9][0-9]*) of \\1 MPI calls")
-  foreach(suite Buffers Callbacks Communicators Errors Files Irregular ManyRequests Memory
-                OppositeOrders Progress Requests Rounds SharedArray Threads)
+  foreach(suite Buffers Callbacks Communicators Errors Files Irregular LargeCopies ManyRequests
+                Memory OppositeOrders Progress Requests Rounds SharedArray Threads)
     add_mpi_test(${suite} succeeds ${all_carried} FILTER ${suite}.*)
   endforeach()
+  if(mpi STREQUAL "mpich")
+    add_mpi_test(LargeCounts succeeds ${all_carried} FILTER LargeCounts.*)
+  endif()
   # Otherwise any thread's first allocation may take the address space that a test has left.
   add_mpi_test(NoMemory succeeds ${all_carried} FILTER NoMemory.* ENVIRONMENT MALLOC_ARENA_MAX=1)
   add_mpi_test(FirstRounds succeeds ${all_carried} FILTER FirstRounds.*
@@ -104,6 +107,9 @@ function(add_c_tests library)
   endforeach()
   add_mpi_test(Paused.WithTheDefaultHandler fails "^landfall: MPI_Alltoall: .*rank 4"
                FILTER Paused.WithTheDefaultHandler)
+
+  add_executable(${mpi}_unloading_coupler unloading_coupler.c)
+  target_link_libraries(${mpi}_unloading_coupler PRIVATE ${library} ${CMAKE_DL_LIBS})
 
   add_executable(${mpi}_linked_c ${PROJECT_SOURCE_DIR}/examples/mpi/transpose.c)
   target_link_libraries(${mpi}_linked_c PRIVATE Landfall::mpi ${library})

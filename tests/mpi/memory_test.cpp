@@ -3,23 +3,23 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 #include <functional>
 #include <numeric>
 #include <vector>
 
 #include "compare.hpp"
 
-#ifdef MPICH
 thread_local std::vector<MPI_Datatype> committed;
 
 extern "C" [[gnu::visibility("default")]] int PMPI_Type_commit(MPI_Datatype* type) {
   committed.push_back(*type);
   return reinterpret_cast<decltype(&PMPI_Type_commit)>(mpis_own("PMPI_Type_commit"))(type);
 }
-#endif
 
 namespace {
 
@@ -52,7 +52,7 @@ TEST(Memory, IsNotKeptForCallsThatAreOver) {
 }
 
 #ifdef MPICH
-// It leaks for each type that is committed, though only in some launches.
+// MPICH leaks for each type that is committed, though only in some launches.
 TEST(Memory, NoTypeIsCommittedForAStartedCall) {
   MPI_Datatype gaps = MPI_DATATYPE_NULL;
   MPI_Type_vector(2, 1, 2, MPI_INT, &gaps);
@@ -65,13 +65,48 @@ TEST(Memory, NoTypeIsCommittedForAStartedCall) {
   EXPECT_EQ(std::ranges::count(committed, gaps), std::ssize(committed));
   MPI_Type_free(&gaps);
 }
+#else
+// For a type that lists its places, that takes longer than the exchange.
+TEST(Memory, ATypeIsCopiedOnlyForItsFirstStartedCall) {
+  MPI_Datatype gaps = MPI_DATATYPE_NULL;
+  MPI_Type_vector(2, 1, 2, MPI_INT, &gaps);
+  MPI_Type_commit(&gaps);
+  committed.clear();
+  for (int step = 1; step <= 5; ++step) {
+    const std::array send = {step, 0, -step};
+    std::array<int, 3> receive{};
+    COLLECTIVE(Alltoall, alltoall)
+    (Form::non_blocking, send.data(), 1, gaps, receive.data(), 1, gaps, MPI_COMM_SELF);
+    EXPECT_EQ(receive, send);
+  }
+  EXPECT_EQ(committed.size(), 1);
+  MPI_Type_free(&gaps);
+}
 #endif
+
+TEST(Memory, IsNotKeptForTheTypesOfStartedCalls) {
+  std::array<int, 3> send{};
+  std::array<int, 3> receive{};
+  MPI_Datatype gaps = MPI_DATATYPE_NULL;
+  const auto with_a_new_type = [&](bool calls) {
+    MPI_Type_vector(2, 1, 2, MPI_INT, &gaps);
+    MPI_Type_commit(&gaps);
+    if (calls) {
+      COLLECTIVE(Alltoall, alltoall)
+      (Form::non_blocking, send.data(), 1, gaps, receive.data(), 1, gaps, MPI_COMM_SELF);
+    }
+    MPI_Type_free(&gaps);
+    committed.clear();
+  };
+  const double by_mpi = bytes_kept_by_each([&] { with_a_new_type(false); });
+  EXPECT_LT(bytes_kept_by_each([&] { with_a_new_type(true); }), by_mpi + 16);
+}
 
 constexpr int kSide = 1024;
 
 /// A rank's rows of a square matrix, with a type for the tile that each rank gets.
 struct Rows {
-  explicit Rows(int order) {
+  explicit Rows(int order, [[maybe_unused]] bool has_large_counts = false) {
     for (int tile = 0; tile < ranks; ++tile) {
       const auto in_order = [&](int slow, int fast) {
         return order == MPI_ORDER_C ? std::array{slow, fast} : std::array{fast, slow};
@@ -79,6 +114,17 @@ struct Rows {
       MPI_Type_create_subarray(2, in_order(kSide, ranks * kSide).data(),
                                in_order(kSide, kSide).data(), in_order(0, tile * kSide).data(),
                                order, MPI_INT, &tiles[tile]);
+#if MPI_VERSION >= 4
+      if (has_large_counts) {
+        const auto large = [&](int slow, int fast) {
+          return std::array<MPI_Count, 2>{in_order(slow, fast)[0], in_order(slow, fast)[1]};
+        };
+        MPI_Type_free(&tiles[tile]);
+        MPI_Type_create_subarray_c(2, large(kSide, ranks * kSide).data(),
+                                   large(kSide, kSide).data(), large(0, tile * kSide).data(), order,
+                                   MPI_INT, &tiles[tile]);
+      }
+#endif
       MPI_Type_commit(&tiles[tile]);
     }
     std::iota(values.begin(), values.end(), rank * std::ssize(values));
@@ -124,6 +170,71 @@ TEST(Memory, ALargeTransposeCopiesOnlyAPartAtATime) {
   EXPECT_LT(peak_kib() - before, buffer_kib / 2);
   EXPECT_EQ(receive.wrong_after_exchange(), 0);
   EXPECT_EQ(send.wrong_after_exchange(), 0);
+}
+
+#if MPI_VERSION >= 4
+TEST(LargeCounts, TypesAreSplitLikeOthers) {
+  Rows send(MPI_ORDER_C, true);
+  Rows receive(MPI_ORDER_FORTRAN, true);
+  Rows by_vectors(MPI_ORDER_C);
+  MPI_Datatype row = MPI_DATATYPE_NULL;
+  MPI_Type_contiguous_c(kSide / 2, MPI_INT, &row);
+  std::array<MPI_Datatype, 2> vectors{};
+  MPI_Type_vector_c(kSide, 2, MPI_Count{2} * send.ranks, row, vectors.data());
+  MPI_Type_create_hvector_c(kSide, 2, MPI_Count{kSide} * send.ranks * sizeof(int), row,
+                            &vectors[1]);
+  for (MPI_Datatype& type : vectors) {
+    MPI_Type_create_resized_c(type, 0, kSide * sizeof(int), &type);
+    MPI_Type_commit(&type);
+  }
+  const long buffer_kib = static_cast<long>(send.values.size() * sizeof(int) >> 10);
+  const long before = peak_kib();
+  receive.receive(send.values.data(), send.tiles.data());
+  MPI_Alltoall(send.values.data(), 1, vectors[0], by_vectors.values.data(), 1, vectors[1],
+               MPI_COMM_WORLD);
+  EXPECT_LT(peak_kib() - before, buffer_kib / 2);
+  EXPECT_EQ(receive.wrong_after_exchange(), 0);
+  EXPECT_EQ(by_vectors.wrong_after_exchange(), 0);
+}
+#endif
+
+long resident_kib() {
+  long pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages;
+  return pages * (getpagesize() >> 10);
+}
+
+TEST(LargeCopies, AreNotMadeForRoomToSpare) {
+  constexpr int kSent = 1 << 20;
+  constexpr int kRoom = kSent + 5;
+  const int rank = rank_in(MPI_COMM_WORLD);
+  const int ranks = size_of(MPI_COMM_WORLD);
+  const std::vector<int> send(std::size_t{kSent} * ranks, rank);
+  std::vector<int> receive(std::size_t{kRoom} * ranks);
+  for (const Form form : {Form::blocking, Form::non_blocking}) {
+    std::ranges::fill(receive, -1);
+    const long before = peak_kib();
+    COLLECTIVE(Alltoall, alltoall)
+    (form, send.data(), kSent, MPI_INT, receive.data(), kRoom, MPI_INT, MPI_COMM_WORLD);
+    EXPECT_LT(peak_kib() - before, static_cast<long>(send.size() * sizeof(int) >> 10) / 2);
+    int wrong = 0;
+    for (int i = 0; i < kRoom * ranks; ++i)
+      wrong += receive[i] != (i % kRoom < kSent ? i / kRoom : -1) ? 1 : 0;
+    EXPECT_EQ(wrong, 0);
+  }
+}
+
+TEST(LargeCopies, AreKeptOnlyForACallThatRepeats) {
+  constexpr int kBytes = 48 << 20;
+  std::vector<char> values(kBytes, 1);
+  const auto kib_after = [&](int bytes) {
+    COLLECTIVE(Alltoall, alltoall)
+    (Form::non_blocking, MPI_IN_PLACE, 0, MPI_CHAR, values.data(), bytes, MPI_CHAR, MPI_COMM_SELF);
+    return resident_kib();
+  };
+  const long before = kib_after(1);
+  EXPECT_LT(kib_after(kBytes) - before, 8 << 10);
+  EXPECT_GT(kib_after(kBytes) - before, 40 << 10);
 }
 
 }  // namespace
