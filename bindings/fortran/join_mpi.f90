@@ -29,11 +29,17 @@ module landfall2_join_mpi
       import :: c_intptr_t
     end function
 
-    integer(c_int) function finalizes(self, key, job, unused) bind(c, name="lf_mpi_finalizes")
-      import :: c_int, c_intptr_t
-      integer(c_intptr_t), value :: self, job, unused
-      integer(c_int), value :: key
-    end function
+    subroutine keep_loaded(address) bind(c, name="lf_mpi_keep_loaded")
+      import :: c_funptr
+      type(c_funptr), value :: address
+    end subroutine
+
+    ! Only MPI calls these two, so their arguments are left out.
+    subroutine on_finalize() bind(c, name="lf_mpi_fortran_finalizes")
+    end subroutine
+
+    subroutine copy_nothing() bind(c, name="lf_mpi_fortran_copies_nothing")
+    end subroutine
   end interface
 
 contains
@@ -81,30 +87,11 @@ contains
     integer, intent(in) :: self
     integer :: key, error
 
+    call keep_loaded(c_funloc(pmpi_comm_create_keyval))
     call pmpi_comm_create_keyval(copy_nothing, on_finalize, key, 0_c_intptr_t, error)
     if (error /= 0) return
     call pmpi_comm_set_attr(self, key, next_job(), error)
     call pmpi_comm_free_keyval(key, error)
-  end subroutine
-
-  subroutine copy_nothing(self, key, state, job, copy, is_copied, error)
-    integer, intent(in) :: self, key
-    integer(c_intptr_t), intent(in) :: state, job
-    integer(c_intptr_t), intent(out) :: copy
-    logical, intent(out) :: is_copied
-    integer, intent(out) :: error
-
-    copy = 0 * (self + key + state + job)  ! Fortran has no way to mark an argument as unused.
-    is_copied = .false.
-    error = 0
-  end subroutine
-
-  subroutine on_finalize(self, key, job, state, error)
-    integer, intent(in) :: self, key
-    integer(c_intptr_t), intent(in) :: job, state
-    integer, intent(out) :: error
-
-    error = finalizes(int(self, c_intptr_t), key, job, state)
   end subroutine
 
   ! As lf_mpi_progress in landfall/mpi_progress.h, which needs the header of the program's MPI.

@@ -16,6 +16,13 @@ LANDFALL_API int lf_other_threads_are_parked(void);
 LANDFALL_API void* lf_mpi_next_job(void);
 /** Meets that job's other ranks in MPI_Finalize, and aborts it if they are in another call. */
 LANDFALL_API int lf_mpi_finalizes(MPI_Comm self, int key, void* job, void* unused);
+/** Keeps the library of that function loaded. MPICH's for Fortran relays the callbacks below. */
+LANDFALL_API void lf_mpi_keep_loaded(void* function);
+/** lf_mpi_finalizes, and the attribute's other callback, as MPI calls them for Fortran. */
+LANDFALL_API void lf_mpi_fortran_finalizes(void* self, void* key, void** job, void* unused,
+                                           int* error);
+LANDFALL_API void lf_mpi_fortran_copies_nothing(void* self, void* key, void* unused, void* job,
+                                                void* copy, int* is_copied, int* error);
 #ifdef __cplusplus
 }
 #endif

@@ -2,6 +2,7 @@
 
 #include "api/mpi_progress.hpp"
 
+#include <dlfcn.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -62,6 +63,26 @@ extern "C" LANDFALL_API int lf_mpi_finalizes(void* /*self*/, int /*key*/, void* 
   return 0;
 } catch (...) {
   return 0;  // The hook of while_waiting has thrown, or memory is short. Either aborts the job.
+}
+
+// The attribute's callbacks for Fortran. That module is linked statically, perhaps into a plugin
+// that is unloaded before MPI_Finalize.
+
+extern "C" LANDFALL_API void lf_mpi_keep_loaded(void* function) {
+  if (Dl_info found{}; ::dladdr(function, &found) != 0)
+    ::dlopen(found.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+}
+
+extern "C" LANDFALL_API void lf_mpi_fortran_finalizes(void* /*self*/, void* /*key*/, void** job,
+                                                      void* /*unused*/, int* error) {
+  *error = lf_mpi_finalizes(nullptr, 0, *job, nullptr);
+}
+
+extern "C" LANDFALL_API void lf_mpi_fortran_copies_nothing(void* /*self*/, void* /*key*/,
+                                                           void* /*unused*/, void* /*job*/,
+                                                           void* /*copy*/, int* is_copied,
+                                                           int* error) {
+  *is_copied = *error = 0;
 }
 
 extern "C" LANDFALL_API int lf_other_threads_are_parked() try {

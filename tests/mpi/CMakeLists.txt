@@ -247,6 +247,9 @@ function(add_launched_tests library)
     add_mpi_test(finalize.fortran_alone fails "MPI_Finalize on rank 1" ${program} alone
                  NO_PRELOAD)
     add_mpi_test(finalize.fortran_together succeeds "^has left" ${program} NO_PRELOAD)
+    add_fortran_program(joining_plugin joining_plugin.f90 -shared -fPIC ${with_landfall})
+    add_mpi_test(finalize.fortran_unloaded succeeds "^has finalized"
+                 $<TARGET_FILE:${mpi}_unloading_coupler> ${program} NO_PRELOAD)
     add_fortran_program(halos ../../examples/fortran/mpi_halos.f90 ${with_landfall})
     list(APPEND classes Restarts)
   endif()
@@ -373,4 +376,8 @@ if(DEFINED ENV{OPENMPI_PREFIX} AND TARGET mpi-40)
                         IMPORTED_LOCATION $ENV{OPENMPI_PREFIX}/lib/libmpi.so
                         INTERFACE_INCLUDE_DIRECTORIES $ENV{OPENMPI_PREFIX}/include)
   add_launched_tests(openmpi5_library)
+  add_executable(openmpi5_revoking revoking.c)
+  target_link_libraries(openmpi5_revoking PRIVATE openmpi5_library)
+  set(launcher ${launcher} --with-ft ulfm)
+  add_mpi_test(ulfm succeeds "ULFM is turned on" $<TARGET_FILE:openmpi5_revoking>)
 endif()

@@ -87,6 +87,9 @@ Variables PmiService::variables_of(int rank) const {
       {"PMI_ID", std::to_string(rank)},
       {"MPIR_CVAR_PMI_VERSION", "1"},  // MPICH 5 refuses to choose between PMI and PMIx.
       {"LD_PRELOAD", list_preloads()},
+      // A program's own __asan_default_options hides that of the library above.
+      {"ASAN_OPTIONS",
+       "verify_asan_link_order=0:" + environment_value("ASAN_OPTIONS").value_or("")},
       // What PMIx_server_setup_fork would give, if the server ran yet.
       {"PMIX_NAMESPACE", job_name_},
       {"PMIX_RANK", std::to_string(rank)},
