@@ -194,8 +194,10 @@ bool Control::finish() {
 
 void Control::beat() {
   // Early enough for the news to spread before anybody would take a link for dead.
-  lease_.beat(ledger_.longest_doubt(now_, lease_.other_node_is_undecided()) >
-              node_.job.silence / 2);
+  Duration longest = ledger_.longest_doubt(now_, lease_.other_node_is_undecided());
+  for (const LocalRank& rank : node_.ranks)
+    longest = std::max(longest, rank.queues->halo_wait.load());
+  lease_.beat(longest > node_.job.silence / 2);
   lease_.renew_sign_of_life();
   if (is_choked()) {
     beat_sparingly();

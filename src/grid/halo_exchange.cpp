@@ -76,6 +76,7 @@ void HaloExchange::release(ScatteredBlock::Arrays arrays) {
   arrays_ = arrays;
   state_ = State::released;
   ++step_;
+  waits_since_ = kNever;
   missing_ = remote_.size() + local_.size();
   for (Link& link : remote_) link.arrived = 0;
   for (Link& link : local_) link.arrived = 0;
@@ -184,6 +185,13 @@ bool HaloExchange::moves_blocks() const {
     if (parts_.transport.blocks_out(region(step)).on_their_way) return true;
   }
   return false;
+}
+
+Duration HaloExchange::wait_for_other_nodes(Time now) {
+  const auto has_come = [](const Link& link) { return link.arrived == carried(link.receive); };
+  if (!is_started() || std::ranges::all_of(remote_, has_come)) return {};
+  waits_since_ = std::min(waits_since_, now);
+  return now - waits_since_;
 }
 
 bool HaloExchange::try_to_end() {

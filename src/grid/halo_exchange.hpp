@@ -63,6 +63,7 @@ class HaloExchange final : private Region {
   bool finish();
   bool needs_socket() const { return !remote_.empty(); }
   bool moves_blocks() const;
+  Duration wait_for_other_nodes(Time now);
   std::uint64_t open_regions() const { return opened_ - closed_; }
   /// For one that is retired. True, and closes all, once no neighbour needs its copies.
   bool try_to_end();
@@ -77,6 +78,7 @@ class HaloExchange final : private Region {
   };
 
   bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) override;
+  bool is_awaited() const override { return is_started(); }
   bool take(Link& link, std::uint64_t& budget);
   void close_up_to(std::uint64_t step, Closing closing);
   RegionId region(std::uint64_t step) const;
@@ -93,6 +95,7 @@ class HaloExchange final : private Region {
   State state_ = State::idle;
   std::uint64_t step_ = 0;
   std::size_t missing_ = 0;  ///< Blocks of this step.
+  Time waits_since_ = kNever;
   // The last step whose region has been opened, written to, and closed.
   std::uint64_t opened_ = 0;
   std::uint64_t written_ = 0;

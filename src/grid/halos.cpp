@@ -41,6 +41,12 @@ bool Halos::needs_socket() const {
   return std::ranges::any_of(active_, &HaloExchange::needs_socket);
 }
 
+Duration Halos::longest_wait(Time now) {
+  Duration longest{};
+  for (HaloExchange* each : active_) longest = std::max(longest, each->wait_for_other_nodes(now));
+  return longest;
+}
+
 bool Halos::moves_blocks() const { return std::ranges::any_of(all_, &HaloExchange::moves_blocks); }
 
 std::uint64_t Halos::open_regions() const {

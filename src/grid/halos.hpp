@@ -32,6 +32,8 @@ class Halos {
   bool needs_socket() const;
   /// Those that are released, and have not been handed back.
   std::span<const HaloExchange* const> claiming() const { return claiming_; }
+  /// How long a started step has lacked a block from another node, since the first such call.
+  Duration longest_wait(Time now);
   /// Whether a block is on its way that waits for no rank's program.
   bool moves_blocks() const;
   /// A step's region outlasts it, until the next has shown that its blocks have arrived.

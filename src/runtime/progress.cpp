@@ -97,6 +97,7 @@ void Progress::tend() {
   next_tending_ = now_ + kTendingPeriod;
   steps_.tend(now_);
   halos_.tend();
+  queues_.halo_wait.store(halos_.longest_wait(now_), std::memory_order_relaxed);
   show_open_steps(steps_, now_, queues_.activity);
   PathSilence silence;
   if (const Unanswered wait = endpoint_.longest_wait(); wait.since != Time{})

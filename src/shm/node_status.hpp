@@ -153,7 +153,7 @@ struct NodeStatus {
   /// By node: its link has lately lost all heartbeats. Full probes are then urgent, or the loss of
   /// two would hide a short life of that link between two cuts.
   std::array<std::atomic<bool>, kMaxNodes> loses_heartbeats;
-  /// By node: it has no step that has long been waiting for its decision.
+  /// By node: it has no step that has long been waiting for its decision, or for a halo's block.
   std::array<std::atomic<bool>, kMaxNodes> misses_no_vote;
   std::array<UnmissedSteps, kMaxNodes> unmissed_steps;  ///< By node. See Inquiries.
   // Sockets set these two, and each beat clears them.

@@ -71,7 +71,8 @@ struct RankQueues {
   Text abort_reason;
 
   std::atomic<PathSilence> longest_silence;
-  std::atomic<bool> is_stuck;  ///< It has long done nothing but wait for other ranks.
+  std::atomic<bool> is_stuck;       ///< It has long done nothing but wait for other ranks.
+  std::atomic<Duration> halo_wait;  ///< See Halos::longest_wait.
   Counts counts;
   alignas(kCacheLine) std::atomic<std::uint64_t> slot_moves;  ///< See SlotTable.
   /// The offset of the first Slot for each remainder of a context, or 0.

@@ -80,6 +80,9 @@ class Region {
 
   /// Part of the block from `source`. No part comes twice. False if it does not fit.
   virtual bool write(std::uint32_t source, std::uint64_t offset, Bytes bytes) = 0;
+  /// Whether a call here waits for its step. A step without a vote returns before its own blocks
+  /// are known to have landed.
+  virtual bool is_awaited() const { return true; }
 };
 
 /// Memory that blocks are sent from, but that only a call can read, such as another process's.

@@ -40,7 +40,8 @@ add_network_tests(FILE test_choice.py CLASSES Doctor LABELS no-sanitizer)
 add_network_tests(FILE test_rails.py CLASSES Rails RailsOfRanks RoutedRail RoutedRailOfIpv6 OneCard)
 add_network_tests(FILE test_cards.py CLASSES OwnCards OwnCardsOfIpv6 TemporaryAddress)
 add_network_tests(FILE test_queues.py CLASSES Dscp DscpOfIpv6 Marks MarksOfIpv6)
-add_network_tests(FILE test_votes.py CLASSES DroppedPlan LateEcho SlowLeaver LABELS no-sanitizer)
+add_network_tests(FILE test_votes.py CLASSES DroppedPlan LateEcho ReturnedHalo SlowLeaver
+                  LABELS no-sanitizer)
 set_property(TEST network.Rails network.RailsOfRanks network.RoutedRail network.RoutedRailOfIpv6
                   network.OneCard network.OwnCards network.OwnCardsOfIpv6 network.TemporaryAddress
              PROPERTY PROCESSORS 3)

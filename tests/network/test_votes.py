@@ -53,6 +53,28 @@ class DroppedPlan(Votes):
         self.finish_job()
 
 
+class ReturnedHalo(Votes):
+    def return_behind_dead_link(self, deaf):
+        self.start_voting("halo")
+        self.hosts[deaf].drop("input", f"ip saddr 10.0.0.{2 - deaf}")
+        (self.folder / "go").touch()
+        self.nodes[0].await_text("returned")
+
+    def test_needs_no_link_for_its_last_acknowledgment(self):
+        self.return_behind_dead_link(0)
+        self.nodes[1].await_text("returned")
+        time.sleep(6)
+        self.hosts[0].run("nft flush ruleset")
+        (self.folder / "stop").touch()
+        self.finish_job()
+
+    def test_needs_it_for_a_block_that_the_neighbour_lacks(self):
+        self.return_behind_dead_link(1)
+        for node in self.nodes:
+            self.assertNotEqual(node.finish(), 0, node.text)
+        self.assertRegex(self.nodes[1].text, "halo step 1 failed: .*has not answered")
+
+
 class LateEcho(Votes):
     """Node 2 falls silent. The engine of node 1 is paused from just before the alarm, and wakes as
     the verdict is due. Each of the times has its own job."""

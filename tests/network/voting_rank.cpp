@@ -8,8 +8,11 @@
 //   voting_rank pair       ranks 0 and 1 reduce at once, and say when that has failed.
 //   voting_rank leaver     ranks 0 and 1 reduce in 500 teams. Rank 1 votes last, and so can leave
 //                          while its votes are on their way.
+//   voting_rank halo       rank 0 has the block of rank 1 when it is ready, and then runs its own
+//                          half of that step. All meet again once there is a file called "stop".
 
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <filesystem>
 #include <string_view>
@@ -107,6 +110,24 @@ void vote_last_and_leave(landfall::Job& job) {
   }
 }
 
+void run_halo_last(landfall::Job& job) {
+  const landfall::Decomposition grid(
+      job.world(), {2}, job.rank() < 2 ? landfall::GridBox{job.rank(), 1} : landfall::GridBox{});
+  std::array<long, 3> cells{0, 1, 0};
+  landfall::HaloPlan halo(grid, {landfall::grid_array(cells, {.margins = 1})}, {.widths = 1});
+  if (job.rank() == 0) {
+    halo.release();
+    while (std::atomic_ref(cells[2]).load() == 0) std::this_thread::sleep_for(10ms);
+    std::this_thread::sleep_for(1s);  // For the last acknowledgments.
+  }
+  say("ready");
+  if (job.rank() == 0) await("go");
+  halo.run();
+  say("returned");
+  for (; !std::filesystem::exists("stop"); job.check()) std::this_thread::sleep_for(10ms);
+  job.world().barrier();
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) try {
@@ -115,6 +136,7 @@ int main(int /*count*/, char** arguments) try {
   if (mode == "dropped") drop_started_plan(job);
   if (mode == "passed") drop_plan_between_starters(job);
   if (mode == "pair") reduce_in_pair(job);
+  if (mode == "halo") run_halo_last(job);
   if (mode == "leaver") vote_last_and_leave(job);
   job.leave();
   return 0;

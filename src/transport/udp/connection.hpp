@@ -29,6 +29,8 @@ class PieceHandler {
   virtual void serve(Connection& from, const Datagram& piece) = 0;
   /// Whether the step has a region open here, or a peer that waits for one.
   virtual bool has_step(RegionId id) const = 0;
+  /// See Region::is_awaited.
+  virtual bool is_unawaited(RegionId id) const = 0;
 };
 
 using StakeOf = std::function<Stake(int peer, Bytes message)>;

@@ -27,8 +27,15 @@ Stake Connection::stake() const {
     return Stake::needed;
   Stake highest = Stake::farewell;
   const auto is_needless = [&](const Piece& piece) {
-    if (piece.kind == Kind::ask || piece.kind == Kind::notice)
-      return !socket_.handler.has_step(piece.address.region);
+    const bool is_signal = piece.kind == Kind::ask || piece.kind == Kind::notice;
+    if ((is_signal || piece.queue != nullptr) &&
+        socket_.handler.is_unawaited(piece.address.region)) {
+      // Only the peer may wait for it, and its node would say so.
+      highest = std::max(
+          highest, socket_.egress.may_be_waiting(peer()) ? Stake::missed_vote : Stake::spent_vote);
+      return true;
+    }
+    if (is_signal) return !socket_.handler.has_step(piece.address.region);
     if (piece.kind != Kind::message) return piece.kind == Kind::cancel;  // Its step is over.
     if (piece.need == LinkNeed::always)
       highest = std::max(highest, socket_.stake_of(peer(), piece.payload()));

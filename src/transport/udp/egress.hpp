@@ -54,6 +54,7 @@ class Egress {
   }
   bool has_detour(int peer) const { return detours_.contains(peer); }
   bool has_detours() const { return !detours_.empty(); }
+  bool may_be_waiting(int peer) const { return !node_.status.misses_no_vote[node_of(peer)].load(); }
   bool is_at_standstill() const { return node_.status.is_at_standstill.load(); }
   bool loses_heartbeats(int peer) const {
     return node_.status.loses_heartbeats[node_of(peer)].load();

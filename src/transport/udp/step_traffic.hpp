@@ -32,6 +32,8 @@ class StepTraffic {
   bool is_open(std::size_t target) const {
     return target < regions_.size() && regions_[target] != nullptr;
   }
+  /// Whether its one region is open, and no call here waits for it.
+  bool is_unawaited() const { return is_open(0) && !regions_[0]->is_awaited(); }
   /// Whether it holds nothing.
   bool is_over() const { return !is_open() && early_.empty() && askers_.empty() && pairs_.empty(); }
 

@@ -95,6 +95,9 @@ class UdpEndpoint final : public Transport, private PieceHandler {
   void end_train();
   void measure(const Header& header, Time arrived);
   bool has_step(RegionId id) const override { return steps_.contains(id); }
+  bool is_unawaited(RegionId id) const override {
+    return has_step(id) && steps_.at(id).is_unawaited();
+  }
   bool is_valid(Connection& from, const Datagram& piece) override;
   void serve(Connection& from, const Datagram& piece) override;
 
