@@ -23,6 +23,6 @@ find_path(FORTRAN_BINDING_DIR ISO_Fortran_binding.h REQUIRED
           HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES} PATH_SUFFIXES include)
 set_source_files_properties(geometry.c PROPERTIES COMPILE_OPTIONS -idirafter${FORTRAN_BINDING_DIR})
 set_source_files_properties(stop.c output_file.c PROPERTIES COMPILE_DEFINITIONS _GNU_SOURCE)
-set_source_files_properties(reopen.f90 PROPERTIES  # For CONVERT.
-                            COMPILE_OPTIONS $<$<Fortran_COMPILER_ID:GNU>:-std=gnu>)
+set_source_files_properties(reopen.f90 PROPERTIES  # For CONVERT, CARRIAGECONTROL and FNUM.
+                            COMPILE_OPTIONS "$<$<Fortran_COMPILER_ID:GNU>:-std=gnu;-fdec>")
 target_link_libraries(landfall_fortran PUBLIC landfall)

@@ -5,7 +5,6 @@ module landfall3_checkpoint
   use landfall2_job
   use landfall2_memory
   use landfall2_flush_units
-  use landfall2_output_unit, only: note_checkpoint
   implicit none
   private
   public :: lf_array, array_of, lf_checkpoint, lf_restore, lf_saved_sizes
@@ -130,10 +129,8 @@ contains
     if (status == LF_OK) then
       call offer_flush_of_log()
       call note_fortran_caller()
-      call note_checkpoint(.true._c_bool)
       status = c_checkpoint(job%handle, step, places_of(arrays), forms_of(arrays), &
         size(arrays, kind=c_size_t))
-      call note_checkpoint(.false._c_bool)
     end if
     call conclude("lf_checkpoint", status, stat)
   end subroutine

@@ -6,7 +6,6 @@ module landfall3_checkpoint_named
   use landfall2_job
   use landfall2_flush_units
   use landfall3_grids, only: lf_decomposition, lf_grid_array, c_grid_array, stored, to_c, extents_of
-  use landfall2_output_unit, only: note_checkpoint
   use landfall3_checkpoint, only: lf_array, c_array, c_form, places_of, forms_of, one_status, &
     note_fortran_caller
   implicit none
@@ -138,9 +137,7 @@ contains
     if (status == LF_OK) then
       call offer_flush_of_log()
       call note_fortran_caller()
-      call note_checkpoint(.true._c_bool)
       status = c_checkpoint(job%handle, step, described, size(arrays, kind=c_size_t))
-      call note_checkpoint(.false._c_bool)
     end if
     call conclude("lf_checkpoint", status, stat)
   end subroutine

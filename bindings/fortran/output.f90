@@ -90,7 +90,7 @@ contains
     character(16) :: access, action, position
     logical :: is_open, has_name
     integer(c_int64_t) :: size
-    integer :: error
+    integer :: error, found
 
     inquire (unit, opened=is_open, named=has_name, name=name, access=access, action=action, &
       position=position, iostat=error)
@@ -101,6 +101,12 @@ contains
     else if (.not. has_name) then
       status = rejected("the unit's file has no name")
       return
+    end if
+    if (name == "stdout" .or. name == "stderr") then
+      ! Unless that is a file's name, it is a log, which needs nothing.
+      inquire (file=name, number=found)
+      status = LF_OK
+      if (found /= unit) return
     end if
     status = record_status(job, name, file)
     if (status /= LF_OK) return

@@ -8,6 +8,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -64,11 +65,21 @@ bool lf_fortran_ends_within_line(const output* file) {
   return has_last && last != '\n';
 }
 
-static __thread bool is_in_checkpoint = false;
+/* Sends what is written to `descriptor` into memory. Gives that, or -1. */
+int lf_fortran_divert(int descriptor) {
+  const int memory = memfd_create("landfall-probe", MFD_CLOEXEC);
+  if (dup2(memory, descriptor) >= 0) return memory;
+  close(memory);
+  return -1;
+}
 
-void lf_fortran_note_checkpoint(bool is_in) { is_in_checkpoint = is_in; }
-
-bool lf_fortran_is_in_checkpoint(void) { return is_in_checkpoint; }
+/* Whether the namelist at its start has A=a. It closes the diversion. */
+bool lf_fortran_lacks_quotes(int diversion) {
+  char text[32];
+  const ssize_t count = pread(diversion, text, sizeof text, 0);
+  close(diversion);
+  return count > 0 && memmem(text, (size_t)count, "A=a", 3) != NULL;
+}
 
 /* Gives the text of a write's errno, or null, and clears it. */
 const char* lf_fortran_take_write_error(void) {

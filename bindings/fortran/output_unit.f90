@@ -4,7 +4,7 @@ module landfall2_output_unit
   use landfall2_reopen
   implicit none
   private
-  public :: output, output_of, length_of, flush_unit, seek_unit, note_checkpoint
+  public :: output, output_of, length_of, flush_unit, seek_unit
 
   ! A registered path, of output_file.c.
   type, bind(c) :: output
@@ -37,12 +37,7 @@ module landfall2_output_unit
       type(output), intent(in) :: file
     end function
 
-    subroutine note_checkpoint(is_in) bind(c, name="lf_fortran_note_checkpoint")
-      import
-      logical(c_bool), value :: is_in
-    end subroutine
-
-    logical(c_bool) function is_in_checkpoint() bind(c, name="lf_fortran_is_in_checkpoint")
+    logical(c_bool) function is_in_checkpoint() bind(c, name="lf_is_flushing_for_checkpoint")
       import
     end function
 
@@ -125,7 +120,6 @@ contains
     type(output), intent(inout) :: file
     integer(c_int64_t), value :: position
     character(256) :: message
-    character(16) :: form
     integer :: error
     logical :: appends
 
@@ -133,10 +127,11 @@ contains
     appends = is_at_end(file%unit)
     if (appends .or. position == file%checked) then
       call reopen(file%unit, text_at(file%path), "append", error, message)
-      inquire (file%unit, form=form)
       ! So that a CLOSE ends the line, as it would have.
-      if (error == 0 .and. form == "FORMATTED") then
-        if (ends_within_line(file)) write (file%unit, "(a)", advance="no", iostat=error, iomsg=message) ""
+      if (error == 0) then
+        if (has_lines(file%unit)) then
+          if (ends_within_line(file)) write (file%unit, "(a)", advance="no", iostat=error, iomsg=message) ""
+        end if
       end if
     else if (position == 0) then
       call reopen(file%unit, text_at(file%path), "rewind", error, message)

@@ -180,6 +180,8 @@ LANDFALL_API lf_status lf_remove_output(lf_job* job, const char* path);
 LANDFALL_API lf_status lf_waive_output(lf_job* job, const char* path);
 /* Only for the Fortran module. This thread's next checkpoint gives its advice in Fortran. */
 LANDFALL_API void lf_note_fortran_caller(void);
+/* For the Fortran module. Whether a checkpoint has called the `flush` that runs on this thread. */
+LANDFALL_API bool lf_is_flushing_for_checkpoint(void);
 /** Each checkpoint first runs the hooks, on the caller's thread and in their order. One that
  * returns anything but 0 aborts the job, and no rank gets that checkpoint. A hook may make any call
  * but lf_checkpoint. `id` may be null. */

@@ -1,15 +1,12 @@
-# A file that a restart does not open again keeps the lost attempt's records
+# A file that a restart did not open again kept the lost attempt's records
 
-**Open.** **Found by** an independent tester (a model).
+**Found by** an independent tester (a model).
 
-**How it shows.** A model opens each file under the first free number, or under the time. After a kill, the restart chooses another name, and both files have the repeated records. The status is 0.
+**How it showed.** A model opens each file under the first free number, or under the time. After a kill, the restart chose another name, and both files had the repeated records. The status was 0.
 
-**Cause.** A file that was begun after the checkpoint is cut back when it is registered again. Nothing lists such files, so one that is never registered again is not found.
+**Cause.** A file that was begun after the checkpoint was cut back only when it was registered again. Nothing listed such files.
 
-| Remedy | Why not yet |
-|---|---|
-| Put each new file into the [list of renames](../declared-renames.md) | Every program with output would then need a working folder that is writable and shared with the spares, and could not restore within an attempt once it had begun a file. |
-| Search the notes of known folders | Each rank would read the notes of all, and a new folder would still be missed. |
-| A list of new files beside the checkpoint's | It looks right, and was not built. |
+**Fix.** The [journal](../output-design.md) lists them. That had been rejected, since every program would then need a writable, shared working folder, and could not restore within an attempt.
+Neither follows: a journal without renames may be missing, and the notes then serve as before. Its entries can be undone from memory.
 
-**Test.** `known.file-under-a-free-name-keeps-lost-records`.
+**Tests.** `restart.registered.Undoing` and `restart.filing`.

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "checkpoint/checkpoints.hpp"
+#include "landfall/landfall.h"
 
 namespace landfall {
 namespace {
@@ -135,3 +136,5 @@ void Job::waive_output(std::string_view path) {
 }
 
 }  // namespace landfall
+
+bool lf_is_flushing_for_checkpoint() { return landfall::is_flushing_for_checkpoint; }

@@ -238,11 +238,12 @@ void Checkpoints::restore_output(std::optional<std::uint64_t> step, const Fields
       const auto* const known = dynamic_cast<const Error*>(&error);
       if (known != nullptr && known->code() == Code::mismatch) note_refusal(error.what());
       job_.abort(error.what());
+      job_.check();
     }
     job_.world().barrier();
   };
   if (disk_) outputs_.meet(disk_->claimants());
-  together([&] { outputs_.undo(step, fields, job_.size()); });
+  together([&] { outputs_.undo(step, fields, job_.size(), [&] { job_.world().barrier(); }); });
   together([&] { outputs_.cut_files(); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -26,6 +27,11 @@ const std::vector<OpenFile>& inherited = *new std::vector([]() noexcept {
   std::erase_if(files, [](const OpenFile& file) { return ::fcntl(file.descriptor, F_GETFD) != 0; });
   return files;
 }());
+
+/// FILE-JOB-PROCESS.lock holds the shared pointer of a file of MPI-IO.
+bool is_lock_of_open_mpi(const std::string& path) {
+  return ::fnmatch("*-+([0-9])-+([0-9]).lock", path.c_str(), FNM_EXTMATCH) == 0;
+}
 
 }  // namespace
 
@@ -67,9 +73,9 @@ bool is_foreign(const OpenFile& file) {
   const fs::path folder = fs::path(path).parent_path();
   // MPI, UCX and libfabric share memory through these folders. NFS and FUSE only rename a file that
   // is deleted while it is open.
-  return path.empty() || folder == "/dev/shm" || folder == "/dev/hugepages" ||
-         path.starts_with("/proc/") || path.starts_with("/sys/") || path.ends_with(" (deleted)") ||
-         path.starts_with((folder / ".nfs").native()) ||
+  return path.empty() || is_lock_of_open_mpi(path) || folder == "/dev/shm" ||
+         folder == "/dev/hugepages" || path.starts_with("/proc/") || path.starts_with("/sys/") ||
+         path.ends_with(" (deleted)") || path.starts_with((folder / ".nfs").native()) ||
          path.starts_with((folder / ".fuse_hidden").native());
 }
 

@@ -63,8 +63,9 @@ fs::path name_aside(const fs::path& path, std::uint64_t bytes) {
   const fs::path note = note_of(path), near = fs::proximate(note, removed);
   throw Error(
       Code::mismatch,
-      fmt::format("finds {} {}. {}, run `truncate -s 0 {}` in its working folder", path.native(),
-                  why, how, quote_for_shell(near.empty() || *near.begin() == ".." ? note : near)));
+      fmt::format("finds {} {}. {}, run `install -m 600 /dev/null {}` in its working folder",
+                  path.native(), why, how,
+                  quote_for_shell(near.empty() || *near.begin() == ".." ? note : near)));
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ enum class Kinship {
   unknown,  ///< There is no note.
   nobody,   ///< It is empty, by a restore or by the user.
   stranger,
-  doubtful,  ///< A launch that had our folder and name, but could not claim them.
+  doubtful,  ///< Another branch of the run, or a launch in our folder that got no claim.
   earlier_launch,
   earlier_attempt,
   this_attempt,

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sodium.h>
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <mutex>
 
 namespace landfall {
 namespace {
@@ -13,16 +16,26 @@ namespace fs = std::filesystem;
 
 constexpr mode_t kOthersWrite = S_IWGRP | S_IWOTH;
 
+/// What a new file of mode 0600 looks like there. Some file systems show other owners and modes.
+std::optional<struct stat> probe(const Fd& folder, dev_t device) {
+  static std::mutex mutex;
+  static auto& known = *new std::map<dev_t, struct stat>;  // A static Job may end late.
+  const std::scoped_lock lock(mutex);
+  if (known.contains(device)) return known[device];
+  const std::string name = fmt::format(".probe-{:x}", ::randombytes_random());
+  const Fd file(::openat(folder.get(), name.c_str(), O_RDONLY | O_CREAT | O_EXCL, 0600));
+  if (!file && (errno == EACCES || errno == EPERM || errno == EROFS)) return std::nullopt;
+  struct stat own {};
+  checked(::fstat(checked(file.get(), "write to .landfall"), &own), "look into .landfall");
+  ::unlinkat(folder.get(), name.c_str(), 0);
+  return known[device] = own;
+}
+
 /// Whether `file` is this user's, and has none of the `banned` modes.
 bool is_own(const struct stat& file, const Fd& folder, mode_t banned) {
   if (file.st_uid == ::geteuid() && (file.st_mode & banned) == 0) return true;
-  // Some file systems show other owners and modes, so it is compared with a file of our own.
-  const std::string name = fmt::format(".probe-{}", ::gettid());
-  const Fd probe(::openat(folder.get(), name.c_str(), O_RDONLY | O_CREAT | O_EXCL, 0600));
-  if (probe) ::unlinkat(folder.get(), name.c_str(), 0);
-  struct stat own {};
-  return ::fstat(probe.get(), &own) == 0 && file.st_uid == own.st_uid &&
-         (file.st_mode & banned & ~own.st_mode) == 0;
+  const std::optional<struct stat> own = probe(folder, file.st_dev);
+  return own && file.st_uid == own->st_uid && (file.st_mode & banned & ~own->st_mode) == 0;
 }
 
 /// Nothing unless it is this user's. Then errno is ENOENT if it is missing.

@@ -9,14 +9,15 @@
 #include "base/hash.hpp"
 #include "base/log.hpp"
 #include "bootstrap/fields.hpp"
+#include "checkpoint/disk_room.hpp"
 
 namespace landfall {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// The first of four fields. The list of 0.6.0 has its lineage there.
-constexpr const char* kSignature = "journal";
+/// With the folder, the first of four fields. The list of 0.6.0 has its lineage there.
+constexpr std::string_view kSignature = "journal";
 
 bool is_in_notes(const fs::path& path) { return is_notes_name(path.parent_path().filename()); }
 
@@ -28,6 +29,24 @@ std::string name_anew(const OutputKin& kin) {
 
 [[noreturn]] void refuse_undo(const std::string& why) {
   throw Error(Code::mismatch, "cannot undo the renames since its checkpoint: " + why);
+}
+
+[[noreturn]] void refuse_parents() {
+  refuse_undo(
+      "a run with another folder has made them, which shares this one's past. Remove that folder, "
+      "or go on in a copy of its files");
+}
+
+/// A path beside the working folder, such as ../out/series, may have been moved or copied with it.
+fs::path follow_copy(const fs::path& path, const fs::path& origin, const fs::path& folder) {
+  if (path.is_relative() || origin.empty()) return path;
+  const fs::path way = path.lexically_relative(origin);
+  fs::path top = folder;
+  auto part = way.begin();
+  for (; part != way.end() && *part == ".."; ++part) top = top.parent_path();
+  std::error_code hidden;
+  return part != way.end() && fs::exists(top / *part, hidden) ? (folder / way).lexically_normal()
+                                                              : path;
 }
 
 /// A fault may have cut the last one short.
@@ -52,7 +71,7 @@ std::vector<std::string> OutputJournal::list_keys() const {
   return keys;
 }
 
-void OutputJournal::resume(bool has_checkpoint) {
+void OutputJournal::resume(bool has_checkpoint, bool is_same_home) {
   const Place saved = place_;
   const bool is_there = ::access(file().c_str(), F_OK) == 0;
   const Path missing = file();
@@ -61,7 +80,7 @@ void OutputJournal::resume(bool has_checkpoint) {
   };
   if (!(is_there && adopt(saved.name)) && std::ranges::none_of(list_keys(), adopt_own)) {
     if (saved.has_moves && !is_there) refuse_undo(missing.native() + " is missing. Put it back");
-    place_.name = name_anew(*kin_);
+    if (is_there || !is_same_home) place_.name = name_anew(*kin_);
     return;
   }
   // That run has had a checkpoint on disk, so its user has emptied the folder to begin again.
@@ -87,11 +106,13 @@ bool OutputJournal::adopt(const std::string& name) {
                 ". If not, run `chmod -R go-w` "
                 "on its folder");
   const LastWriter last = find_last_writer(path, *kin_);
-  if (last.kinship == Kinship::doubtful) refuse(path, FileFate::foreign, 0);
-  const bool is_parent = is_parents(path, last, *kin_);
+  const bool is_doubtful = last.kinship == Kinship::doubtful;
+  if (is_doubtful && last.note.owner.home == kin_->self.home) refuse(path, FileFate::foreign, 0);
+  const bool is_parent = is_doubtful || is_parents(path, last, *kin_);
   if (!is_parent && !is_running(path, last, *kin_)) require_heir(path, last, *kin_);
   // One of this attempt is that of an earlier job, which is done.
-  if (last.is_named() && (!is_kin(last.kinship) || last.kinship == Kinship::this_attempt))
+  if (last.is_named() &&
+      (last.kinship == Kinship::stranger || last.kinship == Kinship::this_attempt))
     return false;
   // Without a note, only a checkpoint or a claim vouches for it.
   if (!last.is_named() && name != place_.name && name.starts_with(key_of(kin_->self.home)))
@@ -99,9 +120,7 @@ bool OutputJournal::adopt(const std::string& name) {
   found.read();
   if (is_parent && name == place_.name &&
       (found.has_moves_since(place_.count) || found.moved_until_ > place_.count)) {
-    refuse_undo(
-        "a run with another folder has made them, of which this one's is a copy. Remove "
-        "that folder, or go on in a copy of its files");
+    refuse_parents();
   }
   if (is_parent || is_running(path, last, *kin_)) return false;
   *this = std::move(found);
@@ -128,7 +147,8 @@ std::vector<OutputJournal> OutputJournal::adopt_orphans(std::uint64_t ranks) con
 void OutputJournal::read() {
   const Fields fields = unpack_whole_fields(read_record(file()).value_or(""));
   const std::uint64_t first = number_at(fields, 3);
-  const bool is_old = fields[0] != kSignature;
+  const bool is_old = !fields[0].starts_with(kSignature);
+  const Path origin = is_old ? fields[2] : fields[0].substr(kSignature.size());
   moved_until_ = is_old ? first : number_at(fields, 1);
   place_.has_lost_notes |= !is_old && number_at(fields, 2) != 0;
   for (std::size_t at = 4; at + 1 < fields.size(); at += 2) {
@@ -136,6 +156,9 @@ void OutputJournal::read() {
     const Fields entry = is_old ? Fields{fields[at], fields[at + 1]} : unpack(fields[at]);
     entries_.push_back({entry.at(0), entry.at(1)});
     if (entry.size() > 2) entries_.back() = {entry[0], "", number_at(entry, 2), entry.at(3) == "1"};
+  }
+  for (Entry& entry : entries_) {
+    for (Path* path : {&entry.from, &entry.to}) *path = follow_copy(*path, origin, place_.folder);
   }
   place_.count = first + entries_.size();
 }
@@ -147,7 +170,8 @@ std::string OutputJournal::encode(const Entry& entry) {
 }
 
 std::string OutputJournal::encode() const {
-  std::string bytes = pack(fields_of(kSignature, moved_until_, place_.has_lost_notes, first()));
+  std::string bytes = pack(fields_of(std::string(kSignature) + place_.folder.native(), moved_until_,
+                                     place_.has_lost_notes, first()));
   for (const Entry& entry : entries_) bytes += encode(entry);
   return bytes;
 }
@@ -184,7 +208,7 @@ void OutputJournal::push(Entry entry) {
   }
   if (presence_ && !fs::exists(file())) presence_.reset();
   // Without it a file that was begun is still cut by its note, once it is registered again.
-  if (may_store_ && (!entry.length || ::access(place_.folder.c_str(), W_OK) == 0)) store();
+  if (entry.length ? is_missing() : may_store_) store();
   if (presence_) {
     // A successor stamps it and then replaces it, so what passes this check reaches only our own.
     const Fd list = open_record(file(), O_WRONLY | O_APPEND);
@@ -212,11 +236,18 @@ bool OutputJournal::has_moves_since(std::uint64_t count) const {
                              [](const Entry& entry) { return !entry.length; });
 }
 
-void OutputJournal::undo(std::uint64_t count, bool is_strict, const Unbegin& unbegin) {
+std::uint64_t OutputJournal::after_last_move(std::uint64_t count) const {
+  std::uint64_t least = place_.count;
+  while (least > count && entries_[least - 1 - first()].length) --least;
+  return least;
+}
+
+void OutputJournal::require_own_files(std::uint64_t count) const {
   for (const Entry& entry : entries_ | std::views::drop(count - first())) {
     for (const Path& path : {place_.folder / entry.from, place_.folder / entry.to}) {
       if (!may_store_ || is_in_notes(path) || !fs::is_regular_file(path)) continue;
       const LastWriter last = find_last_writer(path, *kin_);
+      if (!entry.length && is_parents(path, last, *kin_)) refuse_parents();
       // Another job of the script is repeated too.
       if (!last.is_named() || is_kin(last.kinship) || last.note.owner.run == kin_->self.run)
         continue;
@@ -224,6 +255,9 @@ void OutputJournal::undo(std::uint64_t count, bool is_strict, const Unbegin& unb
       if (length_of(path) > entry.length.value_or(0)) refuse(path, FileFate::foreign, 0);
     }
   }
+}
+
+void OutputJournal::undo(std::uint64_t count, bool is_strict, const Unbegin& unbegin) {
   // A fault may have come between the last move and its listing, or its undoing. All others were
   // made.
   for (; place_.count > count; pop()) {
@@ -233,7 +267,10 @@ void OutputJournal::undo(std::uint64_t count, bool is_strict, const Unbegin& unb
     if (entry.length) {
       unbegin(from, *entry.length, entry.is_made);
     } else if (to.empty() || fs::exists(to)) {
+      const bool is_taken = !is_in_notes(from) && fs::is_regular_file(from);
       vacate(from, *kin_);
+      // Another rank may have begun that file, and must not take what returns for it.
+      if (is_taken) erase_note(from);
     }
     if (fs::exists(to)) {
       if (!is_in_notes(from)) log_line("{} is back from {}", from.native(), to.native());
@@ -246,10 +283,15 @@ void OutputJournal::undo(std::uint64_t count, bool is_strict, const Unbegin& unb
   }
 }
 
+bool OutputJournal::is_missing() const {
+  return may_store_ && !presence_ && ::access(place_.folder.c_str(), W_OK) == 0 &&
+         !is_disk_full(place_.folder);
+}
+
 void OutputJournal::note_lost_notes() {
   if (std::exchange(place_.has_lost_notes, true)) return;
   rewrite();
-  if (::access(place_.folder.c_str(), W_OK) == 0) store();
+  if (is_missing()) store();
 }
 
 void OutputJournal::begin(const Path& path, std::uint64_t length, bool is_made) {

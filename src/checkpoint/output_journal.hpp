@@ -22,6 +22,8 @@ class OutputJournal {
     bool has_moves = false;       ///< A restore cannot do without it then.
     bool has_lost_notes = false;  ///< So a file without one may be this run's.
   };
+  /// For begin(), of a file that is only ever removed.
+  static constexpr std::uint64_t kUncut = UINT64_MAX;
   /// Undoes begin().
   using Unbegin = std::function<void(const Path&, std::uint64_t length, bool is_made)>;
 
@@ -29,14 +31,20 @@ class OutputJournal {
   OutputJournal(const OutputKin& kin, Place place, bool may_store);
 
   /// Takes over the one that kin has left, if there is any. Then undo() must follow.
-  void resume(bool has_checkpoint);
+  void resume(bool has_checkpoint, bool is_same_home);
   /// Those of the ranks that a larger job had.
   std::vector<OutputJournal> adopt_orphans(std::uint64_t ranks) const;
   bool has_moves_since(std::uint64_t count) const;
+  /// The least count down to which only files were begun, and no less than `count`.
+  std::uint64_t after_last_move(std::uint64_t count) const;
+  /// Throws if undoing that far would touch another run's file.
+  void require_own_files(std::uint64_t count) const;
   /// Unless it `is_strict`, the user may have taken files away.
   void undo(std::uint64_t count, bool is_strict, const Unbegin& unbegin);
 
   const Place& place() const { return place_; }
+  /// Whether it could be on disk, and is not.
+  bool is_missing() const;
   void note_lost_notes();
   /// Throws if this rank has been replaced.
   void require_current() const;

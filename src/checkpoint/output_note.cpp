@@ -55,11 +55,16 @@ Kinship kinship_of(const OutputOwner& other, const OutputKin& kin) {
   const OutputOwner& self = kin.self;
   // A launch that left no checkpoint has not handed on its lineage.
   const auto began = [&](std::uint64_t run) { return other.lineage == hash_text(kin.name, run); };
-  if (!kin.runs.contains(other.run) ||
-      (other.lineage != self.lineage && std::ranges::none_of(kin.runs, began))) {
-    return other.lacks_claim != 0 && other.home == self.home ? Kinship::doubtful
-                                                             : Kinship::stranger;
+  if (!kin.runs.contains(other.run)) {
+    // The folder may be an older backup, or may have been too full for the claim.
+    const bool has_lineage = other.lineage == self.lineage && self.lineage != 0;
+    const bool has_home = other.home == self.home;
+    if (!has_lineage || !has_home)
+      return has_lineage || (has_home && other.lacks_claim != 0) ? Kinship::doubtful
+                                                                 : Kinship::stranger;
   }
+  if (other.lineage != self.lineage && std::ranges::none_of(kin.runs, began))
+    return Kinship::stranger;
   if (other.run != self.run) return Kinship::earlier_launch;
   return other.attempt == self.attempt ? Kinship::this_attempt : Kinship::earlier_attempt;
 }
@@ -73,6 +78,23 @@ FileTimes read_clock(const fs::path& notes, const OutputKin& kin) {
       times.now <= now && now <= read_own_clock(kin).now ? 0 : now - times.now;
   return {times.loaded + lead, times.joined + lead, now,
           time.tv_nsec == 0 ? 1'000'000'000 : times.tick};
+}
+
+/// The notes of a file's owner are believed in nothing else.
+bool runs_for_its_owner(const fs::path& path) {
+  const struct statx file = look_up(path);
+  if (file.stx_mode == 0 || file.stx_uid == ::geteuid()) return false;
+  const auto shows_a_job = [&](const std::string& name) {
+    const fs::path notes = path.parent_path() / name;
+    const int flags = O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+    const Fd note(::open((notes / path.filename()).c_str(), flags));
+    const Fd presence(::open((notes / ".landfall").c_str(), flags));
+    OutputOwner other;
+    return notes != notes_beside(path) &&
+           ::read(note.get(), &other, sizeof other) == sizeof other &&
+           lock_presence(presence, F_OFD_GETLK, F_WRLCK, other.job).l_type != F_UNLCK;
+  };
+  return shows_a_job(".landfall") || shows_a_job(fmt::format(".landfall-{}", file.stx_uid));
 }
 
 [[noreturn]] void refuse_sharing(const fs::path& path, const std::string& other) {
@@ -113,7 +135,8 @@ fs::path note_of(const fs::path& path) { return notes_beside(path) / path.filena
 
 LastWriter find_last_writer(const fs::path& path, const OutputKin& kin) {
   const std::optional<std::string> bytes = read_record(note_of(path));
-  if (!bytes) return {};
+  if (std::error_code hidden; !bytes)
+    return {Kinship::unknown, {}, fs::exists(note_of(path), hidden)};
   if (bytes->size() < sizeof(OutputNote)) return {Kinship::nobody, {}};
   const OutputNote note = parse_note(*bytes);
   return {kinship_of(note.owner, kin), note};
@@ -136,6 +159,7 @@ bool is_running(const fs::path& path, const LastWriter& last, const OutputKin& k
 
 FileTimes require_heir(const fs::path& path, const LastWriter& last, const OutputKin& kin) {
   const FileTimes times = read_clock(make_notes(path), kin);
+  if (runs_for_its_owner(path)) refuse_sharing(path, "another user's job, which is still running");
   if (!last.is_named()) return times;
   // A time that is still to come is from another clock.
   const bool is_later =
@@ -143,7 +167,7 @@ FileTimes require_heir(const fs::path& path, const LastWriter& last, const Outpu
   // The restart of a launch that was replaced joins last of all, but gets no claim.
   const bool is_shut_out = kin.self.lacks_claim != 0 && kin.self.attempt > 0;
   require_current(path, last.note.owner, kin.self,
-                  !is_kin(last.kinship) && (is_later || is_shut_out));
+                  !kin.runs.contains(last.note.owner.run) && (is_later || is_shut_out));
   if (is_running(path, last, kin)) refuse_sharing(path, "another job, which is still running");
   return times;
 }

@@ -47,6 +47,7 @@ struct OutputKin {
 struct LastWriter {
   Kinship kinship = Kinship::unknown;
   OutputNote note;
+  bool is_distrusted = false;  ///< There is one, which another user may have written.
 
   bool is_named() const { return kinship != Kinship::unknown && kinship != Kinship::nobody; }
   /// Only this machine can show that it is dead.

@@ -29,6 +29,9 @@ struct OutputWriter {
   }
 };
 
+/// Only then must a Fortran unit stand at its end.
+inline thread_local bool is_flushing_for_checkpoint = false;
+
 OutputWriter writer_of(FILE* stream);
 OutputWriter writer_of(std::ostream& stream, std::filebuf& buffer);
 

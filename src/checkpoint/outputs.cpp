@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "base/scope_exit.hpp"
 #include "checkpoint/disk_room.hpp"
 
 namespace landfall {
@@ -22,6 +23,16 @@ auto version_of(const struct stat& file) {
 bool is_locked(int descriptor) {
   flock all{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = 0, .l_len = 0, .l_pid = 0};
   return ::fcntl(descriptor, F_OFD_GETLK, &all) == 0 && all.l_type != F_UNLCK;
+}
+
+/// The rank that registers a shared file may have given it a new inode since this one opened it.
+void require_linked(const OpenFile& open, const std::set<Path>& waived, const OutputKin& kin) {
+  constexpr std::string_view kMark = " (deleted)";
+  const std::string name = waived.empty() ? "" : path_of(open.descriptor);
+  if (!name.ends_with(kMark)) return;
+  const Path path = name.substr(0, name.size() - kMark.size());
+  if (waived.contains(path) && find_last_writer(path, kin).kinship == Kinship::this_attempt)
+    throw Error(Code::startup, "finds " + path.native() + " replaced since this rank opened it");
 }
 
 std::string advise(detail::Language language, const std::string& path) {
@@ -152,6 +163,8 @@ bool Outputs::is_displaced(const Path& path, const File& file) const {
 
 void Outputs::flush() {
   const std::scoped_lock lock(mutex_);
+  is_flushing_for_checkpoint = true;
+  const ScopeExit ends([] { is_flushing_for_checkpoint = false; });
   writers_.flush([](const OutputWriter&) { return true; });
 }
 
@@ -172,11 +185,10 @@ void Outputs::confirm(std::uint64_t sequence) {
 void Outputs::finish() {
   const std::scoped_lock lock(mutex_);
   writers_.flush(&OutputWriter::can_cut);
+  if (!can_return_ || !has_begun_) return;
   std::map<FileId, int> open;
   for (const OpenFile& each : writers_.prune()) open.emplace(each.id, each.descriptor);
   for (auto& [path, file] : files_) {
-    if (kin_.self.job == 0) stamp_as_stranger(path);
-    if (!can_return_ || !has_begun_) continue;
     const auto own = open.find(id_of(look_at(path)));
     measure(path, file, own == open.end() ? -1 : own->second, true);
     if (!file.is_taken || !is_mount_point(path)) continue;
@@ -188,7 +200,6 @@ void Outputs::finish() {
 }
 
 void Outputs::measure(const Path& path, File& file, int descriptor, bool is_last) {
-  if (!file.is_taken && file.is_in_use) settle(path, file, Way::as_it_is);
   if (!file.is_taken && file.is_checked && version_of(look_at(path)) != version_of(file.synced))
     recall(path, file);
   if (!file.is_taken) return;
@@ -211,6 +222,7 @@ void Outputs::measure(const Path& path, File& file, int descriptor, bool is_last
     }
   }
   file.is_active = !is_gone && now.st_mode != 0 && (is_open || has_changed);
+  file.was_missing = now.st_mode == 0 && file.identity.inode == 0;
   file.is_in_use = file.is_active && (is_open || file.is_by_path);
   if (!file.is_active) return;
   witness_ = path;
@@ -226,7 +238,11 @@ void Outputs::measure(const Path& path, File& file, int descriptor, bool is_last
 
 Fields Outputs::measure() {
   const std::scoped_lock lock(mutex_);
+  for (auto& [path, file] : files_) {
+    if (!has_begun_ && !file.is_taken) settle(path, file, Way::as_it_is);
+  }
   has_begun_ = true;
+  measured_at_ = std::chrono::steady_clock::now();
   if (!has_files() && kin_.self.home == 0) return {};
   std::map<FileId, int> open;
   for (const OpenFile& each : writers_.prune()) open.emplace(each.id, each.descriptor);
@@ -239,7 +255,7 @@ Fields Outputs::measure() {
     const OutputMark mark = has_mark ? file.mark : OutputMark();
     std::ranges::move(
         fields_of(path.native(), path.lexically_relative(folder_).native(), mark.length, mark.tail,
-                  has_mark && file.is_active, file.can_cut, mark.head),
+                  file.was_missing ? 2 : int(has_mark && file.is_active), file.can_cut, mark.head),
         std::back_inserter(files));
   }
   const OutputJournal::Place& place = journal().place();
@@ -264,6 +280,7 @@ void Outputs::require_declared(detail::Language language) {
     if (registered.contains(open.id)) declared.insert(open.descriptor);
   }
   for (const OpenFile& open : list_open_files()) {
+    if (!open.is_output) require_linked(open, waived_, kin_);
     if (!open.is_output || declared.contains(open.descriptor)) continue;
     const Path path = path_of(open.descriptor);
     bool is_waived = waived_.contains(path.root_path());

@@ -45,7 +45,8 @@ class Outputs {
 
   /// After a restore, with what measure() gave for its checkpoint. No `step` if it found none.
   /// All ranks must have undone their journals before any cuts its files back.
-  void undo(std::optional<std::uint64_t> step, const Fields& fields, int ranks);
+  void undo(std::optional<std::uint64_t> step, const Fields& fields, int ranks,
+            const std::function<void()>& barrier);
   void cut_files();
 
   /// At a job's end. It leaves out the hooks of files that cannot be cut, whose library may have
@@ -60,6 +61,7 @@ class Outputs {
     std::optional<bool> was_cut;  ///< Whether it could be, if the restored checkpoint has it.
     OutputMark mark;              ///< In the last checkpoint.
     bool is_active = false;       ///< It was open then, or had changed.
+    bool was_missing = false;     ///< Its path was registered, and the file not made yet.
     bool is_in_use = false;       ///< It was registered, and no checkpoint has seen it finished.
     bool is_by_path = false;      ///< The program opens it again without a word.
     bool is_checked = false;      ///< The restore found nothing to undo in it.
@@ -110,6 +112,7 @@ class Outputs {
   std::optional<OutputJournal> journal_;
   /// Counts of the journal: at the last measure(), and at the newest checkpoint that is safe.
   std::uint64_t measured_count_ = 0, safe_count_ = 0;
+  std::optional<std::chrono::steady_clock::time_point> measured_at_;
   std::map<std::uint64_t, std::uint64_t> later_counts_;  ///< By sequence.
   std::map<Path, File> files_;
   std::map<Path, Path> aliases_;

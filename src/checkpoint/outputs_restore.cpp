@@ -54,7 +54,8 @@ bool Outputs::read_run(std::optional<std::uint64_t> step, const Fields& fields) 
   return home == self.home;
 }
 
-void Outputs::undo(std::optional<std::uint64_t> step, const Fields& fields, int ranks) {
+void Outputs::undo(std::optional<std::uint64_t> step, const Fields& fields, int ranks,
+                   const std::function<void()>& barrier) {
   const std::scoped_lock lock(mutex_);
   // So that a file's time shows any write from now on, however quick the start was.
   if (!step && can_return_) std::this_thread::sleep_until(kin_.joined + 3 * kFileTick);
@@ -65,6 +66,7 @@ void Outputs::undo(std::optional<std::uint64_t> step, const Fields& fields, int 
     if (journal().has_moves_since(count))
       throw Error(Code::startup, "has renamed or removed output, which only a restart can undo");
     writers_.flush(&OutputWriter::can_cut);
+    journal().require_own_files(count);
     undo_journals([&](const auto& unbegin) { journal().undo(count, true, unbegin); });
     for (auto& [sequence, later] : later_counts_) later = std::min(later, count);
     return read_files(fields, true);
@@ -73,8 +75,10 @@ void Outputs::undo(std::optional<std::uint64_t> step, const Fields& fields, int 
   // A checkpoint of 0.5.1 has no lengths, and its run has left no notes.
   OutputJournal::Place place{folder_, "", count, false, step && fields.empty() && !home_.empty()};
   if (has_place) {
-    // A spare or a shift may have another working folder.
-    if (std::error_code hidden; is_same_home && fs::exists(fields[3], hidden))
+    // A spare or a shift may have another working folder, which may also be a copy of the first.
+    if (std::error_code hidden;
+        is_same_home && fs::exists(fields[3], hidden) &&
+        !fs::exists(notes_beside(folder_ / "") / ".moves" / fields[4], hidden))
       place.folder = fields[3];
     place.name = fields[4];
     place.has_moves = is_old(fields) ? count > 0 : number_at(fields, 1) != 0;
@@ -89,10 +93,18 @@ void Outputs::undo(std::optional<std::uint64_t> step, const Fields& fields, int 
   undo_journals([&](const auto& unbegin) {
     // A launch that left no checkpoint needs none of its files.
     const bool is_strict = step || kin_.self.attempt > 0;
-    journal_->resume(step.has_value());
+    journal_->resume(step.has_value(), is_same_home);
+    if (count > 0 && origin_ == here_ && journal_->is_missing()) journal_->note_lost_notes();
+    journal_->require_own_files(count);
+    // A rank may have begun a file under a name that another has freed.
+    journal_->undo(journal_->after_last_move(count), is_strict, unbegin);
+    barrier();
     journal_->undo(count, is_strict, unbegin);
     if (kin_.self.rank != 0) return;
-    for (OutputJournal& orphan : journal_->adopt_orphans(ranks)) orphan.undo(0, is_strict, unbegin);
+    for (OutputJournal& orphan : journal_->adopt_orphans(ranks)) {
+      orphan.require_own_files(0);
+      orphan.undo(0, is_strict, unbegin);
+    }
   });
   read_files(fields, is_same_home);
 }
@@ -106,9 +118,15 @@ void Outputs::undo_journals(const std::function<void(const OutputJournal::Unbegi
       open[path].push_back(each);
   }
   undo_all([&](const Path& path, std::uint64_t length, bool is_made) {
-    if (waived_.contains(path)) return;
+    if (waived_.contains(path) || (length == OutputJournal::kUncut && open.contains(path))) return;
     const LastWriter last = last_writer(path);
     if (last.is_named() && !is_kin(last.kinship) && length_of(path) <= length) return;
+    if (can_return_ && (is_parents(path, last, kin_) || is_running(path, last, kin_))) return;
+    // Another rank has put an older file back there.
+    if (last.kinship == Kinship::unknown && !last.is_distrusted && fs::exists(notes_beside(path))) {
+      if (length_of(path) > length) journal().note_lost_notes();
+      return;
+    }
     if (is_made && !open.contains(path) && !is_mount_point(path)) {
       vacate(path, kin_, is_this_launch(last.kinship));
     } else {
@@ -142,7 +160,7 @@ void Outputs::read_files(const Fields& fields, bool is_same_home) {
     File& file = files_[path];
     file.can_cut = old.can_cut;
     file.is_by_path = old.is_by_path;
-    file.is_in_use = old.is_in_use || !fs::exists(path);
+    file.is_in_use = old.is_in_use;
   }
   const std::size_t group = group_size(fields);
   for (std::size_t at = group; at + group <= fields.size(); at += group) {
@@ -160,7 +178,8 @@ void Outputs::read_files(const Fields& fields, bool is_same_home) {
     if (is_new && alias != path) aliases_[alias] = path;
     File& file = found->second;
     file.mark = {number(2), number(3), number(6)};
-    file.is_active = number(4) != 0;
+    file.is_active = number(4) == 1;
+    file.was_missing = number(4) == 2;
     file.was_cut = number(5) != 0;
     if (is_new) file.can_cut = *file.was_cut;
   }
@@ -174,6 +193,11 @@ void Outputs::cut_files() {
     } else {
       recall(path, file);
     }
+    if (!file.was_missing || !(file.is_taken || file.is_checked) || length_of(path) > 0 ||
+        std::ranges::count(list_open_files(true), id_of(look_at(path)), &OpenFile::id) > 0)
+      continue;
+    vacate(path, kin_);
+    file.identity = {};
   }
 }
 
@@ -202,7 +226,7 @@ OutputFacts Outputs::examine(const Path& path, const File& file, const LastWrite
           .start = last.note.start,
           .is_same_place =
               last.note.owner.rank == kin_.self.rank && last.note.path == hash_text(path.native()),
-          .may_lack_note = (journal_ && journal_->place().has_lost_notes) ||
+          .may_lack_note = last.is_distrusted || (journal_ && journal_->place().has_lost_notes) ||
                            (!home_.empty() && origin_ != here_ && is_within(path, folder_))};
 }
 
@@ -233,14 +257,21 @@ void Outputs::settle(const Path& path, File& file, Way way) {
   if (way == Way::unwritten || way == Way::going_back) verdict = decide_fate(facts);
   if (verdict.is_refusal() && waived_.contains(path)) verdict.fate = FileFate::append;
   if (verdict.is_refusal()) refuse(path, verdict.fate, file.mark.length);
+  if (facts.saved > 0U && last.kinship == Kinship::unknown) journal().note_lost_notes();
   if (can_return_ && !file.can_cut && file.is_in_use) require_sturdy(path);
   if (changed_.erase(path) > 0 && verdict.fate == FileFate::append) verdict.fate = FileFate::keep;
   take(path, file, last, verdict, times);
-  if (!file.can_cut || way == Way::renamed || (facts.saved && facts.can_cut)) return;
-  // An empty file that is older than the program may have been prepared for it.
+  if (way == Way::renamed || (facts.saved && (facts.can_cut || !file.can_cut))) return;
+  // An empty file that is older than the program or its checkpoint has been prepared for it.
+  const std::int64_t since = measured_at_
+                                 ? times.joined + (*measured_at_ - kin_.joined).count() - times.tick
+                                 : times.loaded;
   const bool has_birth = (found.stx_mask & STATX_BTIME) != 0;
-  const bool is_new = nanoseconds_of(has_birth ? found.stx_btime : found.stx_mtime) > times.loaded;
-  journal().begin(path, verdict.length, verdict.length == 0 && (found.stx_mode == 0 || is_new));
+  const bool is_new = nanoseconds_of(has_birth ? found.stx_btime : found.stx_mtime) > since;
+  const bool is_made =
+      verdict.length == 0 && way != Way::as_it_is && (found.stx_mode == 0 || is_new);
+  // The restore then gives even an uncut one its new inode, before any other rank opens it.
+  journal().begin(path, file.can_cut ? verdict.length : OutputJournal::kUncut, is_made);
 }
 
 void Outputs::recall(const Path& path, File& file) {
@@ -266,10 +297,10 @@ void Outputs::take(const Path& path, File& file, const LastWriter& last, OutputV
                    const FileTimes& times) {
   const auto [fate, length] = verdict;
   const struct stat before = look_at(path);
+  if (can_return_) hold_presence(path);
   if (fate != FileFate::append) cut_back(path, length, last);
   if (can_return_) {
     if (!file.was_cut && length > 0) sync_path(path);
-    hold_presence(path);
     const bool is_known = is_kin(last.kinship) && fate != FileFate::append;
     stamp(path, kin_.self, times.joined, is_known ? std::min(last.note.start, length) : length);
   }

@@ -8,7 +8,13 @@ add_restart_tests(deputies Variables Receipts Causes)
 add_executable(output_rank output_rank.cpp)
 target_link_libraries(output_rank PRIVATE landfall fmt::fmt)
 add_restart_tests(registered Restarts Renames CutRenames OwnRenames Losses Refusals Folders PowerCuts
-                  Replacements Strangers Undoing OtherUsers)
+                  Replacements Strangers Undoing Copies Mounts OtherUsers)
+add_executable(filing_rank filing_rank.cpp)
+target_link_libraries(filing_rank PRIVATE landfall landfall_base fmt::fmt)
+add_restart_tests(filing Filing PowerCuts)
+set_property(TEST restart.filing.Filing restart.filing.PowerCuts APPEND PROPERTY ENVIRONMENT
+             PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart)
+set_tests_properties(restart.filing.PowerCuts PROPERTIES LABELS no-sanitizer)
 add_restart_tests(new_launchers AllNew)
 set_tests_properties(restart.new_launchers.AllNew PROPERTIES LABELS no-sanitizer)
 
@@ -53,15 +59,17 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   target_link_libraries(member_model PRIVATE landfall PkgConfig::LATE_MPICH)
   add_executable(suspended_model suspended_model.c)
   target_link_libraries(suspended_model PRIVATE landfall PkgConfig::LATE_MPICH)
+  add_executable(sharing_model sharing_model.c)
+  target_link_libraries(sharing_model PRIVATE landfall PkgConfig::LATE_MPICH)
   add_restart_tests(mpi_endings LateFinalize AfterAJob OwnJobs LostHosts)
-  add_restart_tests(mpi_members Members Suspensions)
+  add_restart_tests(mpi_members Members Suspensions SharedFiles)
   set_tests_properties(restart.mpi_endings.LateFinalize restart.mpi_endings.LostHosts
                        restart.mpi_endings.AfterAJob restart.mpi_endings.OwnJobs
-                       restart.mpi_members.Members restart.mpi_members.Suspensions
+                       restart.mpi_members.Members restart.mpi_members.Suspensions restart.mpi_members.SharedFiles
                        PROPERTIES LABELS no-sanitizer PROCESSORS 2)
   set_property(TEST restart.mpi_endings.LateFinalize restart.mpi_endings.OwnJobs APPEND PROPERTY ENVIRONMENT
                MPI_PRELOAD=$<TARGET_FILE:landfall_mpi>)
-  set_property(TEST restart.mpi_members.Members restart.mpi_members.Suspensions APPEND PROPERTY ENVIRONMENT
+  set_property(TEST restart.mpi_members.Members restart.mpi_members.Suspensions restart.mpi_members.SharedFiles APPEND PROPERTY ENVIRONMENT
                PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart)
 endif()
 # As in tests/restart: another run's sync would save what the power cut is to lose.

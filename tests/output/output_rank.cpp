@@ -159,6 +159,7 @@ Actions list_plain_actions() {
              const std::string to = take_suffix(from, ':');
              std::filesystem::rename(from, to);
            }},
+          {"age", [](Text) { ::usleep(50'000); }},  // Longer than a tick of the files' clock.
           {"mkdir", [](Text path) { std::filesystem::create_directory(path); }},
           {"protect", [](Text path) { ::chmod(path.c_str(), 0444); }},
           {"kill", [](Text) { std::raise(SIGKILL); }},
@@ -214,6 +215,7 @@ int main(int count, char** words) try {
        [&](Text) { file->stream.copyfmt(std::ostringstream().copyfmt(file->stream)); }},
       {"restore", [&](Text) { step = job.restore().value_or(0); }},
       {"save", [&](Text) { job.checkpoint(++step); }},
+      {"save_as_0", [&](Text) { job.checkpoint(0); }},
       {"run_to", run_to},
       {"months",
        [&](std::string style) {
@@ -230,6 +232,14 @@ int main(int count, char** words) try {
       {"remove_output", [&](Text path) { job.remove_output(path); }},
       {"shift", [&](Text kept) { shift(job, std::stoi(kept)); }},
       {"die_in_sync", [&](Text number) { syncs_to_live = std::stoi(number); }},
+      {"try_register",
+       [&](Text) {
+         try {
+           file->declare(job);
+         } catch (const landfall::Error& error) {
+           std::fprintf(stderr, "error: %s\n", error.what());
+         }
+       }},
       {"barrier", [&](Text) { job.world().barrier(); }},
       {"wait_for_disk", [&](Text) { std::puts(job.wait_for_disk() ? "on disk" : "not on disk"); }},
       {"rename", [&](Text path) { std::filesystem::rename(file->path, path); }}};

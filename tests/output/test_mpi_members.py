@@ -88,5 +88,16 @@ class Suspensions(ExitTest):
         self.assert_resumes("within", "20s", pause=24)
 
 
+class SharedFiles(ExitTest):
+    def test_one_of_mpi_io_has_each_record_once(self):
+        records = "".join(f"{step:3} {rank:3}\n" for step in range(1, 31) for rank in range(2))
+        for fatal in 7, 17:
+            job = self.launch("--nodes 2 --job sea --max-restarts 1 --grace 1s", *ON_ONE_MACHINE,
+                              BIN / "sharing_model", str(fatal))
+            self.assertIn("restart 1 of", self.succeeds(job))
+            self.assertEqual((self.folder / "floats").read_text(), records)
+            (self.folder / "floats").unlink()
+
+
 if __name__ == "__main__":
     main()

@@ -9,7 +9,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import BIN, LANDFALL, LaunchTest, environment_of, main, wait_for
+from harness import BIN, LANDFALL, STOPPED, LaunchTest, environment_of, main, wait_for
 
 RANK = BIN / "output_rank"
 KINDS = ("ofstream", "a", "FILE_at_start", "fd", "fd_at_start", "hook")
@@ -39,7 +39,7 @@ class OutputTest(LaunchTest):
         before = self.read(name)
         self.fails(job, cause)
         self.assertEqual(self.read(name), before)
-        subprocess.run(re.search("run `(truncate .*?)`", job.text)[1], shell=True, check=True,
+        subprocess.run(re.search("run `(install .*?)`", job.text)[1], shell=True, check=True,
                        cwd=self.folder)
 
     def is_refused(self, steps, *causes, options="--max-restarts 2", restarts=0):
@@ -507,7 +507,7 @@ class Refusals(OutputTest):
         (self.folder / "logs").mkdir()
         for steps in ("waive=out open=a:out", "open=a:logs/out waive=logs/",
                       "open=uncut:out{} register", "open=ofstream:out{} register close",
-                      "open=hook:out{} register close"):
+                      "open=hook:out{} register close", "open=a:forcing-256253-2992{}.lock"):
             with self.subTest(steps):
                 self.succeeds(self.model(f"restore {steps} save save",
                                          "--nodes 2 --max-restarts 1"))
@@ -677,6 +677,8 @@ class Strangers(OutputTest):
         steps = "restore open=uncut:out register put=1 save unfinished"
         self.succeeds(self.model(steps, WITH_FOLDER))
         self.succeeds(self.model(steps, "--job lake --checkpoint-dir other"))
+        # A program that leaves after the error has not taken the file over either.
+        self.fails(self.model("restore open=uncut:out try_register", WITH_FOLDER), "another run")
         self.fails(self.model(steps, WITH_FOLDER), "another run")
 
     def test_an_earlier_job_does_not_cut_what_the_next_one_has_appended(self):
@@ -750,6 +752,26 @@ class Undoing(OutputTest):
                    "", "prepared")
         self.assertEqual([*self.folder.glob("first"), *self.folder.glob("late")], [])
 
+    def test_but_not_one_that_the_program_has_made_before_its_checkpoint(self):
+        self.gives("restore touch=out#0 age#0 save#0 open=a:out#0 register#0 put=lost#0 close "
+                   "kill#0", "")
+
+    def test_so_does_one_whose_path_was_registered_before_the_checkpoint(self):
+        self.succeeds(
+            self.model("register=out restore save#0 open=a:out#0 put=1#0 close kill#0 save"))
+        self.assertFalse((self.folder / "out").exists())
+
+    def test_so_does_an_uncut_one_that_was_empty(self):
+        self.succeeds(self.model("restore open=uncut:out#0 register#0 put=lost#0 close kill#0"))
+        self.assertFalse((self.folder / "out").exists())
+
+    def test_a_refusal_fails_the_restore_of_all_ranks(self):
+        (self.folder / "input").touch()
+        job = self.model("restore save rename_output=input:old@0 restore touch=returned",
+                         "--nodes 2")
+        self.fails(job, "only a restart can undo")
+        self.assertFalse((self.folder / "returned").exists())
+
     def test_within_an_attempt_before_its_first_checkpoint(self):
         for name, options in ("plain", ""), ("restarts", "--max-restarts 1"):
             self.succeeds(self.model(f"restore open=a:{name} register run_to=50 restore run_to=60",
@@ -771,6 +793,14 @@ class Undoing(OutputTest):
                                  "--ranks-per-node 4 --max-restarts 1"))
         self.assertEqual(self.read(), "input\n")
         self.assertEqual(len(list(self.folder.glob(".landfall/.moves/*-*"))), 1)
+
+    def test_also_if_another_rank_has_begun_one_under_its_name(self):
+        (self.folder / "out").write_text("input\n")
+        others = " ".join(f"open=a:other{number}@0#0 register@0#0" for number in range(20))
+        self.succeeds(self.model("restore save#0 remove_output=out@1#0 barrier open=a:out@0#0 "
+                                 f"register@0#0 put=lost@0#0 {others} barrier kill#0",
+                                 "--ranks-per-node 2 --max-restarts 1"))
+        self.assertEqual(self.read(), "input\n")
 
     def test_a_reader_follows_the_new_inode(self):
         self.succeeds(self.model("restore open=a:out register put=1 save put=lost unfinished",
@@ -805,11 +835,116 @@ class Undoing(OutputTest):
         (self.folder / "sea.nc").write_bytes(b"\x89HDF\r\n\x1a\n")
         self.is_refused("restore open=uncut:sea.nc register", "an HDF5 or NetCDF-4 file")
 
+    def test_removed_files_are_freed_if_all_checkpoints_have_one_step(self):
+        self.succeeds(self.model("restore touch=out remove_output=out" + " save_as_0" * 3))
+        self.assertEqual(list(self.folder.glob(".landfall/.removed-*")), [])
+
     def test_removed_files_are_freed_across_short_shifts(self):
         for shift in range(4):
             self.succeeds(self.model(f"restore touch={shift} remove_output={shift} save unfinished",
                                      WITH_FOLDER))
         self.assertEqual(len(list(self.folder.glob(".landfall/.removed-*"))), 2)
+
+
+class Copies(OutputTest):
+    """The run is killed after its checkpoint, and after it has begun a file."""
+
+    def lose(self, name, options=WITH_FOLDER, before="restore"):
+        self.fails(self.model(f"{before} save wait_for_disk open=a:{name} register put=1 flush "
+                              "kill", options))
+
+    def test_of_a_project_undo_their_own_files_beside_the_working_folder(self):
+        top, self.folder = self.folder, self.folder / "first/run"
+        self.folder.mkdir(parents=True)
+        (top / "first/out").mkdir()
+        self.lose("../out/late")
+        self.folder = shutil.copytree(top / "first", top / "copy") / "run"
+        self.succeeds(self.model("restore", WITH_FOLDER))
+        self.assertEqual([path.name for path in top.glob("*/out/late*") if "first" in path.parts],
+                         ["late"])
+        self.assertFalse((top / "copy/out/late").exists())
+
+    def test_of_the_working_folder_alone_do_too(self):
+        top, self.folder = self.folder, self.folder / "first"
+        self.folder.mkdir()
+        options = f"--job sea --checkpoint-dir {top}/saved"
+        self.lose("late", options)
+        self.folder = shutil.copytree(self.folder, top / "copy")
+        self.succeeds(self.model("restore", options))
+        self.assertEqual(list(top.glob("*/late")), [top / "first/late"])
+
+    def test_of_the_checkpoints_that_are_put_back_undo_later_launches(self):
+        self.succeeds(self.model("restore save unfinished", WITH_FOLDER))
+        shutil.copytree(self.folder / "saved", self.folder / "backup")
+        self.lose("late")
+        # A branch cannot tell what its parent needs of that file.
+        self.fails(self.model("restore open=a:late register", "--job sea --checkpoint-dir "
+                              f"{shutil.copytree(self.folder / 'backup', self.folder / 'branch')}"),
+                   "late with bytes")
+        shutil.rmtree(self.folder / "saved")
+        (self.folder / "backup").rename(self.folder / "saved")
+        self.succeeds(self.model("restore", WITH_FOLDER))
+        self.assertEqual([path.name for path in self.folder.glob("late*")], ["late.cut-1"])
+
+    def test_without_notes_refuse_it_though_no_saved_file_is_left(self):
+        self.lose("late", before="restore open=a:out register put=1 close")
+        (self.folder / "out").unlink()
+        shutil.rmtree(self.folder / ".landfall")
+        self.fails(self.model("restore open=a:late register", WITH_FOLDER), "late with bytes")
+
+    def test_so_they_do_if_others_may_write_to_its_note(self):
+        self.succeeds(self.model("restore open=a:out register put=1"))
+        (self.folder / ".landfall/out").chmod(0o664)
+        self.take_over(self.model("restore open=a:out register"), "out", "out with bytes")
+        self.succeeds(self.model("restore open=a:out register"))
+
+
+class Mounts(OutputTest):
+    CONTAINER = "unshare --pid --fork --mount-proc"
+
+    def beside_mounts(self, steps, wrapper="", options=""):
+        job = self.start("unshare", "--map-root-user", "--mount", "sh", "-c",
+                         "mkdir -p volume archive; touch real out; mount --bind volume archive && "
+                         f"mount --bind real out || exit 77; exec {wrapper} {LANDFALL} run "
+                         f"{WITH_FOLDER} {options} -- {RANK} restore {steps}")
+        if job.finish() == 77 or "unshare:" in job.text:
+            self.cannot_run("no mount namespace")
+        return job
+
+    def test_a_rename_into_another_is_rejected(self):
+        self.fails(self.beside_mounts("touch=done rename_output=done:archive/done"),
+                   "is on another file system")
+
+    def test_a_full_working_folder_needs_no_journal(self):
+        job = self.start("unshare", "--map-root-user", "--mount", "sh", "-c",
+                         "mkdir full; mount -t tmpfs -o size=4k none full || exit 77; cd full; "
+                         f"echo > ballast; exec {LANDFALL} run --max-restarts 1 -- {RANK} restore "
+                         "open=a:../out register run_to=50 flush kill#0")
+        if job.finish() == 77 or "unshare:" in job.text:
+            self.cannot_run("no mount namespace")
+        self.succeeds(job)
+        self.assertEqual(self.read(), series(50))
+
+    def test_an_uncut_file_gets_its_new_inode_before_other_ranks_open_it(self):
+        (self.folder / "shared").write_text("0\n")
+        opens = "open=uncut:shared barrier register@0 waive=shared@1 barrier"
+        self.fails(self.beside_mounts(f"{opens} kill@1", options="--ranks-per-node 2"))
+        self.succeeds(self.beside_mounts(f"{opens} put=1@1 flush barrier save", self.CONTAINER,
+                                         "--ranks-per-node 2"))
+        self.assertEqual(self.read("shared"), "0\n1\n")
+
+    def test_or_else_no_checkpoint_passes(self):
+        opens = "open=uncut:shared barrier register@0 waive=shared@1 barrier"
+        self.assertEqual(self.beside_mounts(f"{opens} close barrier save unfinished", "",
+                                            "--ranks-per-node 2").finish(), STOPPED)
+        self.fails(self.beside_mounts(f"{opens} save", self.CONTAINER, "--ranks-per-node 2"),
+                   "replaced since this rank opened it")
+
+    def test_a_file_that_is_one_goes_on_in_another_container(self):
+        self.assertEqual(self.beside_mounts("open=a:out register run_to=150 unfinished").finish(),
+                         STOPPED)
+        self.succeeds(self.beside_mounts("open=a:out register run_to=200", self.CONTAINER))
+        self.assertEqual(self.read("real"), series(200))
 
 
 class OtherUsers(OutputTest):
@@ -836,6 +971,20 @@ class OtherUsers(OutputTest):
             self.cannot_run("only root can give a folder away")
         self.gives(self.STEPS + " close rename_output=out:old kill#1", series(150), "old", 2)
         self.assertEqual(list((self.folder / ".landfall").iterdir()), [])
+
+    def test_their_running_job_keeps_its_file(self):
+        running = self.model("restore open=a:out register touch=running await=refused")
+        wait_for((self.folder / "running").exists, "the first job")
+        try:
+            for name in "out", ".landfall":
+                os.chown(self.folder / name, os.geteuid() + 1, -1)
+        except OSError:
+            (self.folder / "refused").touch()
+            self.succeeds(running)
+            self.cannot_run("only root can give a folder away")
+        self.is_refused("restore open=a:out register", "another user's job")
+        (self.folder / "refused").touch()
+        self.succeeds(running)
 
     def test_a_list_of_renames_that_they_may_write_to_is_not_obeyed(self):
         steps = "restore open=a:out register run_to=150 wait_for_disk close rename_output=out:old"

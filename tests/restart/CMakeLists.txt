@@ -191,6 +191,7 @@ if(LANDFALL_FORTRAN)
     set_target_properties(${program} PROPERTIES Fortran_MODULE_DIRECTORY ${program}.modules)
     target_link_libraries(${program} PRIVATE landfall_fortran Threads::Threads)
   endforeach()
+  set_source_files_properties(recording_rank.f90 PROPERTIES COMPILE_OPTIONS "-std=gnu;-fdec")
   add_executable(static_recording_rank recording_rank.f90)
   set_target_properties(static_recording_rank PROPERTIES
     Fortran_MODULE_DIRECTORY static_recording_rank.modules LINKER_LANGUAGE Fortran)

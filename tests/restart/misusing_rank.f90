@@ -1,5 +1,6 @@
 ! Does what its argument says with the file "data", and then makes a checkpoint.
 program misusing_rank
+  use, intrinsic :: iso_c_binding
   use landfall
   implicit none
   type(lf_job) :: job
@@ -8,6 +9,15 @@ program misusing_rank
   integer :: step = 0, unit, stat
   integer, allocatable, asynchronous :: field(:)
   character(16) :: how
+  interface
+    integer(c_int) function checkpoint_in_c(job, step, arrays, count) bind(c, name="lf_checkpoint")
+      import
+      type(lf_job), value :: job
+      integer(c_int64_t), value :: step
+      type(c_ptr), value :: arrays
+      integer(c_size_t), value :: count
+    end function
+  end interface
 
   call get_command_argument(1, how)
   call lf_join(job)
@@ -20,10 +30,11 @@ program misusing_rank
     case ("at_start")
       open (newunit=unit, file="data")
       call lf_register_output(job, unit)
-    case ("in_place")
+    case ("in_place", "from_c")
       open (newunit=unit, file="data", access="stream")
       call lf_register_output(job, unit)
       write (unit, pos=2) "N"
+      if (how == "from_c") stop merge(0, 1, checkpoint_in_c(job, 1_c_int64_t, c_null_ptr, 0_c_size_t) == 0)
     case ("renumbered")
       open (20, file="data", position="append")
       call lf_register_output(job, 20)

@@ -27,7 +27,7 @@ program recording_rank
   integer, parameter :: styled = 20, reused = 21
   type(lf_job) :: job
   integer, target :: total = 0
-  integer :: step = 0, text, records, stream, lines, dots, direct, queued, placed, other
+  integer :: step = 0, text, records, stream, lines, dots, direct, queued, placed, bare, other
   character(8) :: order, position, attempt
   logical :: writes
 
@@ -65,10 +65,13 @@ contains
     open (newunit=queued, file="queued", position=position, form="unformatted", asynchronous="yes")
     open (newunit=direct, file="direct", access="direct", recl=8)
     open (newunit=placed, file="placed", access="stream")
+    open (newunit=bare, file="bare", position=position, delim="none", carriagecontrol="none")
     open (hooked, file="hooked", position="append")
     close (other)
     call lf_register_output(job, text)
     call lf_register_output(job, styled)
+    call lf_register_output(job, bare)
+    call lf_register_output(job, 6)
     call lf_register_output(job, records)
     call lf_register_output(job, stream)
     call lf_register_output(job, lines)
@@ -90,7 +93,10 @@ contains
 
   subroutine write_all()
     integer :: i
+    namelist /state/ order
 
+    write (bare, nml=state)
+    write (bare, "(i0, a)") step, ";"
     write (text, "(i3000)") step
     inquire (styled, recl=i)
     write (styled, *) "step", i, step / 7.0

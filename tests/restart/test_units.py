@@ -61,6 +61,9 @@ class Kills(Recording, LaunchTest):
                 self.assert_whole(work)
                 self.assertEqual((work / "styled").read_text(),
                                  (self.folder / "calm" / "styled").read_text())
+                bare = (work / "bare").read_text()
+                self.assertEqual(bare, (self.folder / "calm" / "bare").read_text())
+                self.assertNotRegex(bare, '"|;\n')
 
     # Before the first checkpoint, after a unit is reused, and after the last checkpoint.
     FAULTS = ({"0-5-0": KILL, "0-35-1": KILL, "0-60-2": KILL},
@@ -110,7 +113,7 @@ class Misuse(LaunchTest):
         self.succeeds(self.run_rank("input"))
 
     def test_a_unit_that_is_not_at_its_end_is_refused_and_loses_nothing(self):
-        for how, left in ("at_start", "input\n"), ("in_place", "iNput\n"):
+        for how, left in ("at_start", "input\n"), ("in_place", "iNput\n"), ("from_c", "iNput\n"):
             with self.subTest(how):
                 self.fails(self.run_rank(how), "data: its unit is not at the end")
                 self.assertEqual((self.folder / "data").read_text(), left)

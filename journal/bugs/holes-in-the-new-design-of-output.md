@@ -1,0 +1,17 @@
+# Nine holes in the new design of registered output
+
+**Found by** an independent tester (a model), right after [the design](../output-design.md) was built. Seven were new.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| On a new machine, a shared uncut file lost the other ranks' records. | It got its new inode as it was registered, when they had the old one open. | Uncut files are listed too, so the restore does that. A rank that still holds a replaced file fails its checkpoint, and the restart is right. |
+| A copied project took the original's `../out/month.1` away. | The journal had that path as an absolute one. | It has its own folder too, and follows a copy. A parent's files are left alone. |
+| A copy of the working folder was undone in the old one. | The checkpoint named the old journal. | A copy of it in the working folder comes first. |
+| A backup of the checkpoints that was put back repeated records. | Later launches were not in its claims, and counted as strangers. | The same folder and lineage are kin. The same lineage alone is refused. |
+| Without `.landfall`, records repeated. | Only a saved file that was not registered yet showed the loss. | So does any other, and a missing journal. |
+| They did after an upgrade under umask 002. | A note that the group may write to counted as none. | It makes the file a doubt, and is refused. |
+| A restart deleted a file that one rank had removed, and another had begun anew. | The two undid side by side. | Files that were begun last go first, with a vote. A file whose note has gone is not taken for the begun one. |
+| A restart dropped a colleague's records. | Each user has notes of their own. | The newcomer looks for the running job of the file's owner. |
+| A full working folder ended a job that writes elsewhere. | The journal is new there. | It does without, as in a read-only one. A full quota is not seen so. |
+
+**Tests.** `restart.registered.Copies`, `.Mounts`, `.Undoing` and `.OtherUsers`.
