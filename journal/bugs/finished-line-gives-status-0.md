@@ -25,6 +25,8 @@ with a folder of its own is refused at once too. A job's end counts without a ch
 **Cost.** Loops must ask `landfall finished` first. One line that runs a new job each time, whose program takes the name from its input, needs a
 new `--job` each time. Each launcher lists the job folders once more.
 
-**Still open.** The launcher cannot know a folder that only the script names. That repeat gets `mismatch`, after the script's `>`.
+A run whose script alone names the folder leaves a link to it in the working folder. Refusing such a script outright would have broken lines that work.
+
+**Still open.** If that link is missing, as in a read-only working folder, the repeat gets `mismatch` only after the script's `>`.
 
 **Test.** `restart.exits.Repeats`.

@@ -1,6 +1,7 @@
 #include "cli/checkpoints.hpp"
 
 #include <fmt/format.h>
+#include <sys/statvfs.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
@@ -35,6 +36,11 @@ std::vector<Folder> find_jobs(disk::Storage& storage, const std::string& dir,
   return jobs;
 }
 
+bool is_gone(const Folder& folder, const disk::Key& key) {
+  struct statvfs unused {};  // No cache answers for this call.
+  return ::statvfs(folder.path_of(key).c_str(), &unused) != 0 && errno == ENOENT;
+}
+
 Json examine(const Folder& folder, const disk::Key& key) {
   Json found{{"folder", folder.path_of(key).filename().string()}, {"state", "incomplete"}};
   if (!folder.is_sealed(key)) return found;
@@ -48,7 +54,8 @@ Json examine(const Folder& folder, const disk::Key& key) {
     found["state"] = "whole";
   } catch (const disk::DiskError& error) {
     if (!error.is_damage()) throw;
-    if (!folder.is_sealed(key)) return nullptr;  // A running job has just removed it.
+    if (!folder.is_sealed(key) || is_gone(folder, key))
+      return nullptr;  // A running job has just removed it.
     found["state"] = "damaged";
     found["damage"] = error.what();
   }
@@ -60,6 +67,21 @@ bool has_whole(const Json& checkpoints) {
                      [](const Json& each) { return each["state"] == "whole"; });
 }
 
+/// A user who may not write to a folder on FUSE cannot refresh its cached listing.
+void await_fresh_listing(const Folder& folder) {
+  constexpr Duration kTick = std::chrono::milliseconds(100);
+  constexpr Duration kLongestCaching = std::chrono::seconds(30);
+  const auto is_stale = [&] {
+    return std::ranges::any_of(folder.checkpoints(),
+                               [&](const disk::Key& key) { return is_gone(folder, key); });
+  };
+  for (Duration waited{}; is_stale(); waited += kTick, folder.storage().sleep(kTick)) {
+    if (waited < kLongestCaching) continue;
+    throw disk::DiskError(ESTALE,
+                          "this machine has only an old listing of " + folder.path().string());
+  }
+}
+
 Json examine_checkpoints(const Folder& folder) {
   Json all = Json::array();
   // A running job may replace all of them while they are read.
@@ -69,6 +91,7 @@ Json examine_checkpoints(const Folder& folder) {
     for (const disk::Key& key : keys) {
       if (Json found = examine(folder, key); !found.is_null()) all.push_back(std::move(found));
     }
+    if (!has_whole(all)) await_fresh_listing(folder);
   }
   return all;
 }

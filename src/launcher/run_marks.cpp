@@ -27,10 +27,23 @@ auto ask_disk(Duration patience, Work work) {
   for (Duration waited{}; done.wait_for(kTick) != std::future_status::ready; waited += kTick) {
     if (waited < patience) continue;
     thread.detach();
-    throw disk::DiskError(ETIMEDOUT, "the disk does not answer");
+    throw disk::DiskError(ETIMEDOUT, "the folder of checkpoints does not answer");
   }
   thread.join();
   return done.get();
+}
+
+/// A link in the working folder, to a folder of checkpoints that only the line's script has named.
+std::filesystem::path name_signpost(std::uint64_t line) {
+  return fmt::format(".landfall-line-{:016x}", line);
+}
+
+void put_up_signpost(std::uint64_t line, const std::string& root) {
+  // In a folder that the user cannot write to, the script empties no results either.
+  std::error_code ignored;
+  if (std::filesystem::read_symlink(name_signpost(line), ignored) == root) return;
+  std::filesystem::remove(name_signpost(line), ignored);
+  std::filesystem::create_symlink(root, name_signpost(line), ignored);
 }
 
 /// The jobs that the line's script has skipped count too, if `landfall finished` said yes for them.
@@ -40,11 +53,13 @@ void mark_line(const std::vector<disk::Folder>& folders, std::uint64_t line) {
   }
 }
 
-void mark_all(const EndedJobs& ended, std::set<std::string> roots, std::uint64_t line) {
+void mark_all(const EndedJobs& ended, const std::string& own_root, std::uint64_t line) {
   disk::PosixStorage storage;
+  std::set<std::string> roots;
+  if (!own_root.empty()) roots.insert(own_root);
   std::vector<disk::Folder> own;
   for (const auto& [job, id] : ended) {
-    roots.insert(job.first);
+    if (roots.insert(job.first).second) put_up_signpost(line, job.first);
     const disk::Folder folder(storage, job.first, job.second);
     if (has_ended_as(folder, id)) note_line(own.emplace_back(folder), line);
   }
@@ -53,11 +68,12 @@ void mark_all(const EndedJobs& ended, std::set<std::string> roots, std::uint64_t
   for (const std::string& root : roots) mark_line(disk::Folder::all_in(storage, root), line);
 }
 
-/// Empty unless the line has finished a job in the launcher's folder.
-std::string describe_repeat(const Launch& launch, const Settings& settings) {
+/// Empty unless the line has finished a job in `root`.
+std::string describe_repeat(const Launch& launch, const Settings& settings,
+                            const std::string& root) {
   disk::PosixStorage storage;
   const std::uint64_t line = hash_line(launch, settings.job);
-  const auto folders = disk::Folder::all_in(storage, settings.checkpoint_dir);
+  const auto folders = disk::Folder::all_in(storage, root);
   const auto found = std::ranges::find_if(folders, [&](const disk::Folder& each) {
     // The job may have had its name from its script, and a full disk takes no line.
     const bool is_own =
@@ -74,7 +90,7 @@ std::string describe_repeat(const Launch& launch, const Settings& settings) {
   return fmt::format(
       "this line has finished {} in {} before, so nothing is started. {}. A loop can skip it with "
       "`landfall finished {}`",
-      disk::name_job(found->job_name()), settings.checkpoint_dir, advise_after_end(*found),
+      disk::name_job(found->job_name()), root, advise_after_end(*found),
       quote_for_shell(found->path()));
 }
 
@@ -89,11 +105,18 @@ std::uint64_t hash_line(const Launch& launch, const std::string& job) {
 }
 
 bool has_line_finished(const Launch& launch, const Settings& settings) try {
-  if (settings.checkpoint_dir.empty()) return false;
+  std::error_code ignored;
+  const std::string posted =
+      std::filesystem::read_symlink(name_signpost(hash_line(launch, settings.job)), ignored);
+  if (settings.checkpoint_dir.empty() && posted.empty()) return false;
   // The other launchers may be waiting for this one.
   const std::string repeat = ask_disk(settings.startup_timeout / 2, [=] {
     disk::watch_results();
-    return describe_repeat(launch, settings);
+    std::string found;
+    for (const std::string& root : {settings.checkpoint_dir, posted}) {
+      if (found.empty() && !root.empty()) found = describe_repeat(launch, settings, root);
+    }
+    return found;
   });
   if (!repeat.empty()) log_line("{}", repeat);
   return !repeat.empty();
@@ -101,9 +124,9 @@ bool has_line_finished(const Launch& launch, const Settings& settings) try {
   // The ranks meet a lasting error too, and report it. And a run under way must outlive its disk.
   if (!error.may_pass() || (launch.seat && launch.restarts.max_restarts > 0)) return false;
   throw Error(Code::startup,
-              fmt::format("cannot tell whether this line has finished in {}, so nothing is "
+              fmt::format("cannot tell whether this line has finished, so nothing is "
                           "started: {}",
-                          settings.checkpoint_dir, error.what()));
+                          error.what()));
 } catch (const disk::Refusal&) {
   return false;  // A later release's folder lies there, which its own job refuses.
 }
@@ -114,11 +137,10 @@ int conclude_run(const Launch& launch, const Settings& settings, const EndedJobs
     log_line("the run has stopped before its end");
     return kStoppedStatus;
   }
-  std::set<std::string> roots;
-  if (!settings.checkpoint_dir.empty()) roots.insert(settings.checkpoint_dir);
-  if (ended.empty() && roots.empty()) return 0;
-  ask_disk(disk::patience_of(settings),
-           [=, line = hash_line(launch, settings.job)] { mark_all(ended, roots, line); });
+  if (ended.empty() && settings.checkpoint_dir.empty()) return 0;
+  ask_disk(disk::patience_of(settings), [=, line = hash_line(launch, settings.job)] {
+    mark_all(ended, settings.checkpoint_dir, line);
+  });
   return 0;
 } catch (const disk::DiskError& error) {
   log_line("the run has finished, but its folder may not say so, and would be resumed: {}",

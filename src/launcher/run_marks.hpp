@@ -21,7 +21,7 @@ using EndedJobs = std::map<JobFolder, std::uint64_t>;
 /// and the working folder stand in for it.
 std::uint64_t hash_line(const Launch& launch, const std::string& job);
 
-/// Whether this line has finished a job in the launcher's folder. Says so if it has, and throws
+/// Whether this line has finished a job before. Says so if it has, and throws
 /// Error if the disk does not tell. From now
 /// on, the working folder is watched for lost writes.
 bool has_line_finished(const Launch& launch, const Settings& settings);

@@ -113,6 +113,16 @@ class Repeats(ExitTest):
                     self.assertIn("saved 1", (self.folder / f"results.{rank}").read_text())
                 self.assertEqual(self.finished(), 0)
 
+    def test_also_if_only_the_script_names_the_folder(self):
+        def run():
+            return self.launch("--nodes 2", "sh", "-c", f"LANDFALL_CHECKPOINT_DIR={self.dir} "
+                               f"{SAVER} restore save=1 > results.$LANDFALL_RANK")
+        self.succeeds(run())
+        self.assert_repeat(run(), "sea")
+        self.assertIn("saved 1", (self.folder / "results.0").read_text())
+        self.begin_afresh()
+        self.succeeds(run())
+
     def test_also_on_hosts_and_from_another_working_folder(self):
         options = f"--nodes 2 --job sea --checkpoint-dir {self.dir}"
         self.succeeds(self.launch(options, SAVER, "save=1"))

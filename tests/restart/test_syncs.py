@@ -168,6 +168,24 @@ class PowerCuts(ImageTest):
                    *self.STEPS.split()).await_text("the disk has it")
         self.assert_outlives_the_power("snapshot")
 
+    def test_closed_files_beside_a_folder_of_registered_ones_that_was_taken_away(self):
+        first = self.disk / "first"
+        first.mkdir()
+        job = self.saver("--nodes 1", f"restore await_file=go register={first}/series "
+                         f"append={first}/series save=1 await_file=on wait_for_disk "
+                         "await_file=never")
+        job.await_text("restored nothing")
+        writers = self.processes("landfall-writer")
+        self.freeze(writers)
+        self.touch("go")
+        job.await_text("saved 1")
+        shutil.rmtree(first)
+        (self.disk / "snapshot").write_text("step 1\n")
+        self.signal_all(writers, signal.SIGCONT)
+        self.touch("on")
+        job.await_text("the disk has it")
+        self.assert_outlives_the_power("snapshot")
+
     def test_a_checkpoint_that_has_just_been_copied(self):
         self.run_saver("--nodes 2", "save=1 unfinished")
         self.dir = shutil.copytree(self.dir, self.disk / "saved")

@@ -63,6 +63,18 @@ class Sshfs(SshfsTest):
         self.assertEqual(job.finish(), 2)
         self.assertNotIn("began", job.text)
 
+    def test_a_mere_reader_does_not_take_replaced_checkpoints_for_lost_ones(self):
+        reader = self.mount("sshfs", "-o", f"ro,ssh_command={self.folder}/serve,dcache_timeout=3",
+                            f"none:{self.dir.parent}", self.folder / "reader")
+        job = self.saver("--nodes 1", "save=1 wait_for_disk await_file=go save=2 wait_for_disk "
+                         "save=3 wait_for_disk unfinished")
+        job.await_text("the disk has it")
+        self.dir = reader
+        self.assertEqual(self.listing(), [(1, "whole")])
+        self.touch("go")
+        self.succeeds(job)
+        self.assertEqual(self.listing(), [(3, "whole"), (2, "whole")])
+
     def is_own(self, process):
         try:
             return os.fsencode(self.folder) in (process / "cmdline").read_bytes()
