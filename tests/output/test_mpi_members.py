@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from harness import BIN, LANDFALL, main
+from harness import BIN, FINISHED_BEFORE, LANDFALL, main
 from test_exits import ExitTest
 from test_mpi_endings import MODEL, ON_ONE_MACHINE
 
@@ -51,12 +51,14 @@ class Members(ExitTest):
             for rank in 0, 1:
                 (self.folder / f"asked{rank}").unlink()
 
-    def test_the_repeat_of_a_finished_line_ends_its_server_too(self):
+    def test_the_repeat_of_a_finished_line_starts_no_server_either(self):
         for launchers, options in (1, ""), (2, ""), (2, "--max-restarts 1"):
             self.begin_afresh()
-            for count in 2, 0:
+            for count, status in (2, 0), (0, FINISHED_BEFORE):
                 jobs = self.run_script(f"{MEMBER} first && echo converted", launchers, options)
-                text = "".join(map(self.succeeds, jobs))
+                for job in jobs:
+                    self.assertEqual(job.finish(), status, job.text)
+                text = "".join(job.text for job in jobs)
                 self.assertEqual((text.count("forecast"), text.count("converted")), (count, count))
 
     def test_one_that_gives_up_behind_a_pipe_has_not_finished(self):
