@@ -389,6 +389,11 @@ contains
         status = rejected("source and destination differ in the shape of their layers")
       end if
     end if
+    ! Where one array joins the other's layers, a rank with only that one could not tell their shape.
+    if (status == LF_OK .and. source%rank == destination%rank) then
+      call tag_with_layers(source, from%dimensions, sent, rooms(1))
+      call tag_with_layers(destination, to%dimensions, received, rooms(2))
+    end if
     if (status == LF_OK) status = lasting_status(source, "source", from%job)
     if (status == LF_OK) status = lasting_status(destination, "destination", to%job)
     if (status == LF_OK) status = c_plan_transpose(from%handle, sent, to%handle, received, plan%handle)

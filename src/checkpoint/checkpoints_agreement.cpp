@@ -79,14 +79,21 @@ void Checkpoints::share_layers(GivenParts& given) {
   for (GivenPart& each : given) {
     if (!each.has_idle_ranks) continue;
     const std::uint64_t layers = parts.emplace_back(&each.part)->layers;
-    ranges.insert(ranges.end(), {layers, each.part.box.cells() != 0 ? ~layers : 0});
+    const std::uint64_t shape = hash_of_shape(each.part);
+    const bool has_cells = each.part.box.cells() != 0;
+    ranges.insert(ranges.end(), {layers, has_cells ? ~layers : 0, shape, shape != 0 ? ~shape : 0});
   }
   vote_on_maxima(job_, ranges);
-  for (std::size_t at = 0; at < parts.size(); ++at) {
-    const std::uint64_t most = parts[at]->layers = ranges[2 * at];
-    if (most == 0 || most == ~ranges[2 * at + 1]) continue;
-    throw Error(Code::mismatch, fmt::format("{}: the ranks pass array '{}' with {} to {} layers",
-                                            call_, parts[at]->name, ~ranges[2 * at + 1], most));
+  for (const std::uint64_t* range = ranges.data(); Part * part : parts) {
+    const auto refuse = [&](const std::string& what) {
+      throw Error(Code::mismatch,
+                  fmt::format("{}: the ranks pass array '{}' with {}", call_, part->name, what));
+    };
+    part->layers = range[0];
+    if (range[0] != 0 && range[0] != ~range[1])
+      refuse(fmt::format("{} to {} layers", ~range[1], range[0]));
+    if (range[2] != 0 && range[2] != ~range[3]) refuse("layers of different shapes");
+    range += 4;
   }
 }
 

@@ -60,13 +60,6 @@ void place_on_grid(GivenPart& given, const ArrayName& name, std::string_view lab
   given.cells = std::move(cells);
 }
 
-/// 0 for an array that has none, or only one long dimension.
-std::uint64_t hash_of_shape(const Part& part) {
-  std::vector<std::uint64_t> extents = part.form.extents;
-  std::erase(extents, 1);
-  return extents.size() > 1 ? disk::checksum_of(std::as_bytes(std::span(extents))) : 0;
-}
-
 [[noreturn]] void refuse(const std::string& reason) { throw Error(Code::mismatch, reason); }
 
 std::string describe_spread(const Part& part) {
@@ -153,6 +146,12 @@ GivenParts describe_arrays(std::string_view call, std::span<const std::span<std:
     given.part.layout = layout->second;
   }
   return all;
+}
+
+std::uint64_t hash_of_shape(const Part& part) {
+  std::vector<std::uint64_t> extents = part.form.extents;
+  std::erase(extents, 1);
+  return extents.size() > 1 ? disk::checksum_of(std::as_bytes(std::span(extents))) : 0;
 }
 
 bool lies_as_saved(const Part& saved, const GivenPart& given) {

@@ -61,6 +61,8 @@ GivenParts describe_arrays(std::string_view call, std::span<const std::span<std:
                            std::span<const ArrayForm> forms, std::span<const ArrayName> names,
                            int ranks);
 
+/// Of its form. 0 for one that has no extents, or only one long dimension.
+std::uint64_t hash_of_shape(const Part& part);
 /// Whether the given part is the beginning of the saved one, so that no cell need move.
 bool lies_as_saved(const Part& saved, const GivenPart& given);
 bool are_all_named(const GivenParts& given);

@@ -90,7 +90,7 @@ contains
 
   ! Each rank has 4 x 6 cells, and its box begins at x.
   subroutine grid_arrays()
-    type(lf_decomposition) :: grid
+    type(lf_decomposition) :: grid, fewer
     type(lf_halo) :: halo
     type(lf_plan) :: plan
     real(real64), allocatable, target :: u(:, :), padded(:, :), plain(:, :), turned(:, :), none(:, :, :)
@@ -137,6 +137,11 @@ contains
     call check_error(stat, LF_MISMATCH, "types or layers")
     call lf_checkpoint(job, step, [lf_named("t", lf_grid_array(either), grid)], stat)
     call check_error(stat, LF_MISMATCH, "not all ranks pass it")
+    call lf_plan_transpose(grid, lf_grid_array(either), grid, lf_grid_array(either), plan, stat)
+    call check_error(stat, LF_MISMATCH, "the layers of their arrays")
+    call lf_decompose(world, [4 * ranks, 6], [x, 1], [x + 3, merge(0, 6, me == 2)], fewer)
+    call lf_checkpoint(job, step, [lf_named("t", lf_grid_array(either), fewer)], stat)
+    call check_error(stat, LF_MISMATCH, "layers of different shapes")
     call lf_checkpoint(job, step, [lf_named("t", lf_grid_array(levels), grid)])
     call lf_restore(job, step, [lf_named("t", lf_grid_array(tracers), grid)], stat=stat)
     call check_error(stat, LF_MISMATCH, "the shape (5, 3) as array 't', but saved the shape (3, 5)")
