@@ -24,6 +24,12 @@ class OutputReceipt {
  public:
   enum class State { unasked, awaited, written, lost };
 
+  /// A request for a receipt that also covers a loss of power on that machine.
+  static constexpr const char* kSynced = "synced";
+
+  OutputReceipt() = default;
+  explicit OutputReceipt(const char* request) : request_(request) {}
+
   /// Never waits.
   State advance() {
     if (state_ == State::unasked) state_ = ask();
@@ -55,12 +61,13 @@ class OutputReceipt {
     if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) < 0)
       return State::lost;
     Fd answer(ends[0]);
-    const int error = send_packet(deputy, "?", Fd(ends[1]).get());
+    const int error = send_packet(deputy, request_, Fd(ends[1]).get());
     if (error != 0) return error == EAGAIN || error == ETOOMANYREFS ? State::unasked : State::lost;
     answer_ = std::move(answer);
     return State::awaited;
   }
 
+  const char* request_ = "?";
   State state_ = State::unasked;
   Fd answer_;
 };

@@ -255,8 +255,11 @@ class Deputy {
 
   void give_receipts() {
     if (!to_head_.is_behind()) {
-      receipts_.take_requests([&] {
+      receipts_.take_requests([&](bool syncs) {
         for (int reads = 0; reads < kReadsToEmpty && forward_output();) ++reads;
+        if (!syncs) return;
+        send(Kind::sync);
+        receipts_.note_sent();
       });
     }
     receipts_.answer(orphaned_at_.has_value());

@@ -5,6 +5,7 @@
 #include <sodium.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -110,6 +111,13 @@ ssize_t write_all(int fd, std::string_view bytes) {
     bytes.remove_prefix(std::max<ssize_t>(count, 0));
   }
   return 0;
+}
+
+void sync_streams() {
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (struct stat file{}; ::fstat(stream, &file) == 0 && S_ISREG(file.st_mode))
+      checked(::fdatasync(stream), "sync the output");
+  }
 }
 
 class Head {
@@ -264,6 +272,7 @@ class Head {
         break;
       case Kind::output:
       case Kind::errors:
+      case Kind::sync:
         return print(host, frame);
       case Kind::note:
         return endings_.note_line(node, frame.text, now_);
@@ -277,7 +286,9 @@ class Head {
 
   /// The ranks took their writes for done, so the job must not succeed without them.
   void print(Host& host, const Frame& frame) try {
-    if (frame.kind == Kind::output) {
+    if (frame.kind == Kind::sync) {
+      sync_streams();
+    } else if (frame.kind == Kind::output) {
       checked(write_all(STDOUT_FILENO, frame.text), "write the standard output");
     } else if (write_all(STDERR_FILENO, frame.text) < 0 && !has_terminal_for_errors_) {
       // A terminal keeps nothing anyway, and its user may have logged out.

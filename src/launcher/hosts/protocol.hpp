@@ -30,7 +30,7 @@ struct Frame {
     signal = 'K',   ///< Its number.
     input = 'I',    ///< The answer to `wants_input`. Nothing is the end.
     away = 'Z',     ///< The user suspends the head, so its silence means nothing.
-    written = 'W',  ///< The answer to `output`, `errors` and `exit`.
+    written = 'W',  ///< The answer to `output`, `errors`, `sync` and `exit`.
     // From a deputy.
     ready = 'r',  ///< From node 0, the name or address by which the others reach it.
     port_taken = 't',
@@ -39,6 +39,7 @@ struct Frame {
     wants_input = 'i',
     output = '1',
     errors = '2',
+    sync = 'y',  ///< The output so far is a run's result, and must be on disk.
     note = 'n',  ///< A line of the launcher's own.
     exit = 'x',  ///< The launcher's wait status. It is the last frame.
   };

@@ -24,12 +24,17 @@ class ReceiptDesk {
   void note_written() { ++written_; }
   bool is_all_written() const { return written_ == sent_; }
 
-  /// `send_all` must send all output that has been made so far.
+  /// `send_all` must send all output that has been made so far. It is told whether a sync must
+  /// follow.
   template <class SendAll>
   void take_requests(SendAll send_all) {
     std::vector<Fd> askers;
-    while (auto packet = receive_packet(fd())) askers.push_back(std::move(packet->attached));
-    if (!askers.empty()) send_all();
+    bool syncs = false;
+    while (auto packet = receive_packet(fd())) {
+      askers.push_back(std::move(packet->attached));
+      syncs |= packet->bytes == OutputReceipt::kSynced;
+    }
+    if (!askers.empty()) send_all(syncs);
     for (Fd& asker : askers) waiting_.emplace(sent_, std::move(asker));
   }
 
