@@ -94,6 +94,7 @@ void Outcome::note_leave(int rank, Witness witness) {
 void Outcome::note_partial_job(int rank, bool has_left) {
   Course& course = courses_[rank];
   if (!has_left) ++course.partial_jobs;
+  course.open_partial_jobs += has_left ? -1 : 1;
   const PartialJob job{course.program, course.partial_jobs,
                        has_left ? PartialJob::left : PartialJob::joined};
   if (job <= partial_job_) return;

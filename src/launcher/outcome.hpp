@@ -108,6 +108,10 @@ class Outcome {
   /// Whether any rank here ever has.
   bool has_joined_a_job() const;
   bool is_in_a_job(int rank) const { return count_jobs(rank) > 0; }
+  /// Only a Job of all ranks sees every fault.
+  bool is_in_whole_job(int rank) const {
+    return count_jobs(rank) > courses_.at(rank).open_partial_jobs;
+  }
   /// Whether it has yet to finalize MPI, and only the launcher can end it there.
   bool is_in_mpi(int rank) const {
     return in_mpi_.contains(rank) && !end_themselves_.contains(rank);
@@ -145,6 +149,7 @@ class Outcome {
     std::uint64_t finalized = 0;
     std::optional<std::uint64_t> at_last_job;  ///< What `program` was then.
     std::uint64_t partial_jobs = 0;
+    int open_partial_jobs = 0;
   };
 
   /// Whether the rank was outside the last partial job, which has left, and has finalized its MPI.

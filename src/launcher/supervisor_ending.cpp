@@ -55,7 +55,7 @@ void Supervisor::begin_ending(Time now, Duration allowance) {
 void Supervisor::begin_ending_mpi(Time now) {
   const auto uses_mpi = [&](const auto& entry) { return outcome_.is_in_mpi(entry.second.number); };
   const auto awaits_error = [&](const auto& entry) {
-    return outcome_.is_in_a_job(entry.second.number) && !outcome_.has_report();
+    return outcome_.is_in_whole_job(entry.second.number) && !outcome_.has_report();
   };
   if (std::ranges::none_of(running_, uses_mpi)) return;
   Time end = now + (environment_value("LANDFALL_GRACE") ? settings_.grace : kMpiGrace);

@@ -32,9 +32,9 @@ bool Supervisor::is_held(pid_t pid, Rank& rank, const ProcessTable& table) const
          outcome_.is_in_a_job(rank.number);
 }
 
-/// No engine watches over a rank that uses only MPI, or has yet to join.
+/// It may wait in MPI for a rank that no engine of its own watches.
 bool Supervisor::is_unwatched(const Rank& rank) const {
-  return outcome_.is_in_mpi(rank.number) && !outcome_.is_in_a_job(rank.number);
+  return outcome_.is_in_mpi(rank.number) && !outcome_.is_in_whole_job(rank.number);
 }
 
 /// The other ranks would wait for it in MPI's calls, which have no deadline.
@@ -46,15 +46,16 @@ void Supervisor::look_for_stopped_mpi(Time now) {
     if (looks && is_unwatched(rank)) roots[rank.number] = pid;
     if (outcome_.is_in_a_job(rank.number)) in_jobs.push_back(gather_.joined_process(rank.number));
   }
-  // A suspended job waits for no server. If it runs on elsewhere, its engines end it.
-  if (!roots.empty() &&
-      (is_stopped(::getppid()) || (!in_jobs.empty() && std::ranges::all_of(in_jobs, is_stopped))))
-    roots.clear();
+  if (!roots.empty() && is_stopped(::getppid())) roots.clear();
+  // A suspended job has no limit. If it runs on elsewhere, its engines end it.
+  const bool is_suspended =
+      !roots.empty() && !in_jobs.empty() && std::ranges::all_of(in_jobs, is_stopped);
   next_mpi_look_ = roots.empty() ? next_look_ : now + StoppedRanks::kLookPeriod;
   if (!pmi_) return;
   if (const auto found = stopped_ranks_.look(
           roots, pmi_->ports(), time_for_errors() - kTimeToEndMpi - StoppedRanks::kLookPeriod,
-          std::max(settings_.startup_timeout, settings_.silence))) {
+          is_suspended ? Duration::max()
+                       : std::max(settings_.startup_timeout, settings_.silence))) {
     fail(fmt::format("{} uses MPI, and has been stopped for {}",
                      launch_.layout.name_rank(found->rank), format_duration(found->limit)));
   }

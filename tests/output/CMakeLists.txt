@@ -46,6 +46,13 @@ foreach(test attempts.CutRanks attempts.WokenRanks attempts.Inputs attempts.OneM
 endforeach()
 set_tests_properties(restart.leavers.Sleepers PROPERTIES LABELS no-sanitizer)
 
+add_library(unsyncable_output MODULE unsyncable_output.c)
+target_compile_definitions(unsyncable_output PRIVATE _GNU_SOURCE)
+set_target_properties(unsyncable_output PROPERTIES C_VISIBILITY_PRESET default
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+add_restart_tests(hosts_results Syncs)
+set_tests_properties(restart.hosts_results.Syncs PROPERTIES LABELS no-sanitizer)
+
 pkg_check_modules(LATE_MPICH IMPORTED_TARGET mpich)
 if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   add_executable(late_finalize late_finalize.c)
@@ -63,6 +70,14 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   target_link_libraries(sharing_model PRIVATE landfall PkgConfig::LATE_MPICH)
   add_restart_tests(mpi_endings LateFinalize AfterAJob OwnJobs LostHosts)
   add_restart_tests(mpi_members Members Suspensions SharedFiles)
+  add_executable(served_model served_model.c)
+  target_link_libraries(served_model PRIVATE landfall PkgConfig::LATE_MPICH)
+  foreach(class Faults LostMachines)
+    add_restart_tests(servers ${class})
+    set_tests_properties(restart.servers.${class} PROPERTIES LABELS no-sanitizer PROCESSORS 2)
+    set_property(TEST restart.servers.${class} APPEND PROPERTY ENVIRONMENT
+                 PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/launch:${PROJECT_SOURCE_DIR}/tests/restart)
+  endforeach()
   set_tests_properties(restart.mpi_endings.LateFinalize restart.mpi_endings.LostHosts
                        restart.mpi_endings.AfterAJob restart.mpi_endings.OwnJobs
                        restart.mpi_members.Members restart.mpi_members.Suspensions restart.mpi_members.SharedFiles
