@@ -20,7 +20,7 @@ A launch is one `landfall run` with its restarts, or one job under another launc
 2. **Bytes are dropped only if the note names this launch.** Others go to `PATH.cut-N`. A job that cannot restart stamps a note that it finds.
 3. **`decide_fate` alone decides,** without I/O. What does not match is left alone, and refused with a way on.
 4. **A file is listed before its first write,** in the journal that had the renames. Entries are appended, each with a hash.
-5. **A restore undoes the journals, waits, cuts the files, and waits again,** all before it touches the arrays.
+5. **A restore undoes the journals and then cuts the files, with votes between and after,** all before it touches the arrays.
 
 | File | Job |
 |---|---|
@@ -37,7 +37,7 @@ A launch is one `landfall run` with its restarts, or one job under another launc
 | The paper | Counter-example | Now |
 |---|---|---|
 | A copy of the checkpoints counts as a move. | A branch with other file names would cut its parent's series at its restore. The manual promised otherwise. | The checkpoint has its folder's path. If that is still there and is another, its launches are *parents*: their files are cut only as they are registered, and their journal is left. |
-| One vote | A rank would stamp a file whose note another is just erasing, or delete what another has just put back. | Three: after the files that were begun last, after the journals, and after the cuts |
+| One vote | A rank would stamp a file whose note another is just erasing, or delete what another has just put back. | Four: after each rank has noted what it has open, after the files that were begun last, after the journals, and after the cuts |
 | The restore of output follows that of the arrays. | A refusal then left changed arrays. | It comes first, which costs another vote. |
 | Trust `.landfall` if it is the parent folder's owner's. | Root would obey a user's list. | Compare with a file that we make there. |
 | Only claims make kin. | One full disk would refuse every file of every rank, and a backup that is put back lacks the later claims. | A launch with our folder and our checkpoint's lineage is kin too. |
@@ -57,7 +57,7 @@ Two mistakes of mine were caught by old tests. I sent every stream to its file's
 
 - A launch that follows a killed one leaves `.cut-N` files. A restart within a launch leaves none.
 - A rank's journal takes 7 syncs to make. A new file takes 4, where it took 3. A checkpoint takes no more than before. This is counted from the code: 1,024 ranks were not timed.
-- A restore has four more votes, and reads 4.5 KiB and a note for each file of its checkpoint.
+- A restore has five more votes, and reads 4.5 KiB and a note for each file of its checkpoint.
 - Each launch without a folder leaves its journals in `.landfall`.
 
 ## Tests
@@ -66,13 +66,14 @@ Two mistakes of mine were caught by old tests. I sent every stream to its file's
 It also shuts an ext4 image down at such a call. It passed each seventh call of 12 further seeds, and found nothing: the holes below needed folders, users and ranks that it does not vary.
 It has no branches or other sizes, which only directed tests cover. No sync was left out to see it fail.
 
-A first tester found [nine holes](bugs/holes-in-the-new-design-of-output.md) within ten minutes.
+A first tester found [ten holes](bugs/holes-in-the-new-design-of-output.md) within ten minutes.
 
 ## Open
 
 - A rank that is paused between reading a note and writing it can still overwrite its successor's, which ends that job loudly. The same gap lies before each cut and undo. Closing it needs every change to go by a path that a successor can take away.
 - A name that passes between two ranks after a checkpoint is a race if both have renamed or removed since.
 - If `.landfall` is removed from a run whose checkpoint has no file, nothing shows that, and a file that was begun since counts as older data.
+- If the working folder is gone or cannot be written to, there is no journal, and a file under a free name keeps the lost attempt's records. A refusal would stop every run in fresh scratch folders, and a search of the notes has each rank read those of all.
 - An uncut file that had a header as it was first registered is not removed by a restore, since nothing shows who made it.
 - A checkpoint looks at every file that was ever registered. Forgetting finished ones would need their marks in their notes.
 - An uncut Fortran unit that is opened *before* a restore on another machine is not found by `inquire(file=)`.

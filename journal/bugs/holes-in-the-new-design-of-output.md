@@ -1,6 +1,6 @@
-# Nine holes in the new design of registered output
+# Ten holes in the new design of registered output
 
-**Found by** an independent tester (a model), right after [the design](../output-design.md) was built. Seven were new.
+**Found by** an independent tester (a model), right after [the design](../output-design.md) was built. Eight were new.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -11,6 +11,7 @@
 | Without `.landfall`, records repeated. | Only a saved file that was not registered yet showed the loss. | So does any other, and a missing journal. |
 | They did after an upgrade under umask 002. | A note that the group may write to counted as none. | It makes the file a doubt, and is refused. |
 | A restart deleted a file that one rank had removed, and another had begun anew. | The two undid side by side. | Files that were begun last go first, with a vote. A file whose note has gone is not taken for the begun one. |
+| A retry on other ranks wrote all its records to an unlinked file. | The file's last rank removed it under its new one. | All ranks note what they have open before any undoes, and follow it after all have. A stream whose file is gone is refused. |
 | A restart dropped a colleague's records. | Each user has notes of their own. | The newcomer looks for the running job of the file's owner. |
 | A full working folder ended a job that writes elsewhere. | The journal is new there. | It does without, as in a read-only one. A full quota is not seen so. |
 

@@ -231,20 +231,18 @@ HeldPiece Checkpoints::remake(std::uint64_t step, Reshaping& reshaping, int root
 }
 
 void Checkpoints::restore_output(std::optional<std::uint64_t> step, const Fields& fields) {
-  const auto together = [&](const auto& work) {
-    try {
-      work();
-    } catch (const std::exception& error) {
-      const auto* const known = dynamic_cast<const Error*>(&error);
-      if (known != nullptr && known->code() == Code::mismatch) note_refusal(error.what());
-      job_.abort(error.what());
-      job_.check();
-    }
-    job_.world().barrier();
-  };
+  const auto barrier = [&] { job_.world().barrier(); };
   if (disk_) outputs_.meet(disk_->claimants());
-  together([&] { outputs_.undo(step, fields, job_.size(), [&] { job_.world().barrier(); }); });
-  together([&] { outputs_.cut_files(); });
+  try {
+    outputs_.undo(step, fields, job_.size(), barrier);
+    outputs_.cut_files();
+  } catch (const std::exception& error) {
+    const auto* const known = dynamic_cast<const Error*>(&error);
+    if (known != nullptr && known->code() == Code::mismatch) note_refusal(error.what());
+    job_.abort(error.what());
+    job_.check();
+  }
+  barrier();
 }
 
 void Checkpoints::hand_out(const HeldPiece& image, GivenParts& given, std::uint64_t step,

@@ -44,7 +44,7 @@ class Outputs {
   void confirm(std::uint64_t sequence);
 
   /// After a restore, with what measure() gave for its checkpoint. No `step` if it found none.
-  /// All ranks must have undone their journals before any cuts its files back.
+  /// All ranks call it, and it ends with their `barrier`. Then each cuts its files back.
   void undo(std::optional<std::uint64_t> step, const Fields& fields, int ranks,
             const std::function<void()>& barrier);
   void cut_files();
@@ -98,7 +98,11 @@ class Outputs {
   /// Gives whether the checkpoint was made with the same folder and name.
   bool read_run(std::optional<std::uint64_t> step, const Fields& fields);
   void read_files(const Fields& fields, bool is_same_home);
-  void undo_journals(const std::function<void(const OutputJournal::Unbegin&)>& undo_all);
+  /// Notes what is open, before any rank changes it.
+  void watch_open_files();
+  void unbegin(const Path& path, std::uint64_t length, bool is_made);
+  /// Takes the descriptors to what stands at their paths now.
+  void follow_open_files();
 
   std::recursive_mutex mutex_;  ///< A hook may register a file.
   Path folder_ = path_of_folder();
@@ -116,6 +120,8 @@ class Outputs {
   std::map<std::uint64_t, std::uint64_t> later_counts_;  ///< By sequence.
   std::map<Path, File> files_;
   std::map<Path, Path> aliases_;
+  std::map<Path, std::pair<std::uint64_t, std::vector<OpenFile>>>
+      watched_;             ///< With their lengths.
   std::set<Path> swapped_;  ///< Open as an undo put another file there.
   std::set<Path> changed_;  ///< By the restore, and no stream has learnt of it.
   Path witness_;            ///< A file in use, whose note would show that this rank is replaced.

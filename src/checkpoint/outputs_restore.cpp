@@ -62,13 +62,18 @@ void Outputs::undo(std::optional<std::uint64_t> step, const Fields& fields, int 
   is_going_back_ = std::exchange(has_begun_, true);
   const bool has_place = fields.size() >= group_size(fields);
   const std::uint64_t count = measured_count_ = has_place ? number_at(fields, 5) : 0;
+  const auto take_back = std::bind_front(&Outputs::unbegin, this);
   if (is_going_back_) {
     if (journal().has_moves_since(count))
       throw Error(Code::startup, "has renamed or removed output, which only a restart can undo");
     writers_.flush(&OutputWriter::can_cut);
     journal().require_own_files(count);
-    undo_journals([&](const auto& unbegin) { journal().undo(count, true, unbegin); });
+    watch_open_files();
+    barrier();
+    journal().undo(count, true, take_back);
     for (auto& [sequence, later] : later_counts_) later = std::min(later, count);
+    barrier();
+    follow_open_files();
     return read_files(fields, true);
   }
   const bool is_same_home = read_run(step, fields);
@@ -90,56 +95,64 @@ void Outputs::undo(std::optional<std::uint64_t> step, const Fields& fields, int 
   // A launch's first restore has read it from the disk.
   if (step && (kin_.self.attempt == 0 || home_.empty())) later_counts_[0] = count;
   if (!can_return_) return;
-  undo_journals([&](const auto& unbegin) {
-    // A launch that left no checkpoint needs none of its files.
-    const bool is_strict = step || kin_.self.attempt > 0;
-    journal_->resume(step.has_value(), is_same_home);
-    if (count > 0 && origin_ == here_ && journal_->is_missing()) journal_->note_lost_notes();
-    journal_->require_own_files(count);
-    // A rank may have begun a file under a name that another has freed.
-    journal_->undo(journal_->after_last_move(count), is_strict, unbegin);
+  journal_->resume(step.has_value(), is_same_home);
+  if (count > 0 && origin_ == here_ && journal_->is_missing()) journal_->note_lost_notes();
+  journal_->require_own_files(count);
+  std::vector<OutputJournal> orphans;
+  if (kin_.self.rank == 0) orphans = journal_->adopt_orphans(ranks);
+  for (const OutputJournal& orphan : orphans) orphan.require_own_files(0);
+  watch_open_files();
+  // A launch that left no checkpoint needs none of its files.
+  const bool is_strict = step || kin_.self.attempt > 0;
+  // A rank may have begun a file under a name that another has freed, so those go first.
+  for (const bool is_all : {false, true}) {
     barrier();
-    journal_->undo(count, is_strict, unbegin);
-    if (kin_.self.rank != 0) return;
-    for (OutputJournal& orphan : journal_->adopt_orphans(ranks)) {
-      orphan.require_own_files(0);
-      orphan.undo(0, is_strict, unbegin);
-    }
-  });
+    journal_->undo(is_all ? count : journal_->after_last_move(count), is_strict, take_back);
+    for (OutputJournal& orphan : orphans)
+      orphan.undo(is_all ? 0 : orphan.after_last_move(0), is_strict, take_back);
+  }
+  barrier();
+  follow_open_files();
   read_files(fields, is_same_home);
 }
 
-void Outputs::undo_journals(const std::function<void(const OutputJournal::Unbegin&)>& undo_all) {
-  std::map<Path, std::vector<OpenFile>> open;
+void Outputs::watch_open_files() {
   for (const OpenFile& each : list_open_files(true)) {
     const Path path = path_of(each.descriptor);
     struct stat found {};
-    if (::stat(path.c_str(), &found) == 0 && S_ISREG(found.st_mode) && id_of(found) == each.id)
-      open[path].push_back(each);
+    if (::stat(path.c_str(), &found) != 0 || !S_ISREG(found.st_mode) || id_of(found) != each.id)
+      continue;
+    watched_[path].first = found.st_size;
+    watched_[path].second.push_back(each);
   }
-  undo_all([&](const Path& path, std::uint64_t length, bool is_made) {
-    if (waived_.contains(path) || (length == OutputJournal::kUncut && open.contains(path))) return;
-    const LastWriter last = last_writer(path);
-    if (last.is_named() && !is_kin(last.kinship) && length_of(path) <= length) return;
-    if (can_return_ && (is_parents(path, last, kin_) || is_running(path, last, kin_))) return;
-    // Another rank has put an older file back there.
-    if (last.kinship == Kinship::unknown && !last.is_distrusted && fs::exists(notes_beside(path))) {
-      if (length_of(path) > length) journal().note_lost_notes();
-      return;
-    }
-    if (is_made && !open.contains(path) && !is_mount_point(path)) {
-      vacate(path, kin_, is_this_launch(last.kinship));
-    } else {
-      allow_writing(path);
-      cut_back(path, std::min(length, length_of(path)), last);
-      if (open.contains(path)) changed_.insert(path);
-    }
-    if (can_return_) erase_note(path);
-  });
-  for (const auto& [path, descriptors] : open) {
+}
+
+void Outputs::unbegin(const Path& path, std::uint64_t length, bool is_made) {
+  const bool is_open = watched_.contains(path);
+  if (waived_.contains(path) || (length == OutputJournal::kUncut && is_open)) return;
+  const LastWriter last = last_writer(path);
+  if (last.is_named() && !is_kin(last.kinship) && length_of(path) <= length) return;
+  if (can_return_ && (is_parents(path, last, kin_) || is_running(path, last, kin_))) return;
+  // Another rank has put an older file back there.
+  if (last.kinship == Kinship::unknown && !last.is_distrusted && fs::exists(notes_beside(path))) {
+    if (length_of(path) > length) journal().note_lost_notes();
+    return;
+  }
+  if (is_made && !is_open && !is_mount_point(path)) {
+    vacate(path, kin_, is_this_launch(last.kinship));
+  } else {
+    allow_writing(path);
+    cut_back(path, std::min(length, length_of(path)), last);
+  }
+  if (can_return_) erase_note(path);
+}
+
+void Outputs::follow_open_files() {
+  for (const auto& [path, seen] : std::exchange(watched_, {})) {
+    const auto& [length, descriptors] = seen;
     const FileId before = descriptors[0].id;
     const bool is_swapped = id_of(look_at(path)) != before;
-    if (!is_swapped && !changed_.contains(path)) continue;
+    if (!is_swapped && length_of(path) >= length) continue;
     if (!fs::exists(path)) {
       if (std::ranges::all_of(descriptors, &OpenFile::is_reader)) continue;
       fs::create_directories(path.parent_path());
@@ -257,6 +270,10 @@ void Outputs::settle(const Path& path, File& file, Way way) {
   if (way == Way::unwritten || way == Way::going_back) verdict = decide_fate(facts);
   if (verdict.is_refusal() && waived_.contains(path)) verdict.fate = FileFate::append;
   if (verdict.is_refusal()) refuse(path, verdict.fate, file.mark.length);
+  // What is written to it would be lost.
+  if (can_return_ && way == Way::unwritten && file.is_in_use && !file.is_by_path &&
+      found.stx_mode == 0)
+    refuse_moved(path);
   if (facts.saved > 0U && last.kinship == Kinship::unknown) journal().note_lost_notes();
   if (can_return_ && !file.can_cut && file.is_in_use) require_sturdy(path);
   if (changed_.erase(path) > 0 && verdict.fate == FileFate::append) verdict.fate = FileFate::keep;

@@ -802,6 +802,12 @@ class Undoing(OutputTest):
                                  "--ranks-per-node 2 --max-restarts 1"))
         self.assertEqual(self.read(), "input\n")
 
+    def test_a_file_that_another_rank_has_open_now_is_not_lost(self):
+        steps = "open=a:out@{0} register@{0} restore put=1@{0} flush@{0} barrier"
+        self.fails(self.model(steps.format(2) + " kill@2", f"--ranks-per-node 3 {WITH_FOLDER}"))
+        self.succeeds(self.model(steps.format(1) + " save", f"--ranks-per-node 2 {WITH_FOLDER}"))
+        self.assertEqual(self.read(), "1\n")
+
     def test_a_reader_follows_the_new_inode(self):
         self.succeeds(self.model("restore open=a:out register put=1 save put=lost unfinished",
                                  WITH_FOLDER))
