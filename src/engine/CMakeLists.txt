@@ -2,7 +2,7 @@ pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET hwloc>=2.8)
 add_library(landfall_cores STATIC cores.cpp)
 target_link_libraries(landfall_cores PUBLIC landfall_base PRIVATE PkgConfig::HWLOC)
 
-add_library(landfall_lane STATIC held_lanes.cpp lane.cpp)
+add_library(landfall_lane STATIC held_threads.cpp lane.cpp)
 target_link_libraries(landfall_lane PUBLIC landfall_rma landfall_rings)
 
 add_executable(landfall-engine card_trial.cpp engine.cpp local_ranks.cpp main.cpp)

@@ -10,7 +10,7 @@
 #include "engine/card_trial.hpp"
 #include "engine/cores.hpp"
 #include "engine/engine_loop.hpp"
-#include "engine/held_lanes.hpp"
+#include "engine/held_threads.hpp"
 #include "engine/lane.hpp"
 #include "engine/local_ranks.hpp"
 #include "engine/status_service.hpp"
@@ -130,7 +130,7 @@ class Engine {
     // Each train would otherwise have its receiver preempt its sender. See
     // journal/who-gets-the-core.md.
     if (const sched_param none{}; lanes_share_cores_) sched_setscheduler(0, SCHED_BATCH, &none);
-    held_lanes_.enrol(index);
+    held_threads_.enrol(index);
     std::optional<Rings> rings;
     if (cards_[index] != nullptr)
       rings.emplace(*cards_[index], RingLayout(node.job), node.index, node.job.socket_bytes);
@@ -164,7 +164,10 @@ class Engine {
   void run_control(const Node& node) {
     Control control(node, uplink_, clock_now());
     control.carry(*status_mail_);
-    loop(kControl, kControlReads).run(control, home_of(0), &held_lanes_);
+    const std::vector<pid_t> pids = local_ranks_.pids();
+    for (std::size_t local = 0; local < pids.size(); ++local)
+      held_threads_.enrol(*node.ranks[local].queues, pids[local]);
+    loop(kControl, kControlReads).run(control, home_of(0), &held_threads_);
     if (node.status.ending.load() != NodeStatus::Ending::failed) return;
     // The verdict counts on its last floods, and those on an emulated path would end with the
     // engine.
@@ -177,7 +180,7 @@ class Engine {
   const EngineConfig& config_;
   Doorbells doorbells_;
   LocalRanks local_ranks_;
-  HeldLanes held_lanes_{segment_.status(), doorbells_, config_.job.lanes};
+  HeldThreads held_threads_{segment_.status(), doorbells_, config_.job.lanes};
   std::optional<StatusMail> status_mail_;
   Fd status_listener_;
   Fd bulletin_file_;

@@ -8,7 +8,7 @@
 #include "base/silence.hpp"
 #include "base/spinner.hpp"
 #include "base/waiting.hpp"
-#include "engine/held_lanes.hpp"
+#include "engine/held_threads.hpp"
 #include "shm/doorbells.hpp"
 #include "transport/fabric/open_cards.hpp"
 #include "transport/udp/udp_socket.hpp"
@@ -32,7 +32,7 @@ class EngineLoop {
 
   /// It looks at `lanes`, if any, before each pass.
   template <class Logic>
-  void run(Logic& logic, const HomeCore& home, HeldLanes* lanes = nullptr) {
+  void run(Logic& logic, const HomeCore& home, HeldThreads* lanes = nullptr) {
     bool dozing = false;
     bool is_idle = false;
     while (!logic.halted()) {
@@ -81,7 +81,7 @@ class EngineLoop {
   }
 
  private:
-  static constexpr Duration kLongestSleep = HeldLanes::kLongestSleep;
+  static constexpr Duration kLongestSleep = HeldThreads::kLongestSleep;
   /// A lost wake-up would stall a step for so long.
   static constexpr Duration kIdleSleep = std::chrono::seconds(3);
 

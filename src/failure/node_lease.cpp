@@ -248,6 +248,9 @@ void NodeLease::halt(const Cause& cause) {
   if (*victim_heard_ > alarm - kLongestLoss) alarm -= 2 * kBeatPeriod;
   if (cause.code == Code::node_silent)
     victim_heard_ = std::min(*victim_heard_, alarm - node_.job.silence);
+  // A rank that waited too long for a core has been vouched for, but was paused all that time.
+  if (cause.code == Code::rank_silent)
+    victim_heard_ = std::min(*victim_heard_, alarm - node_.job.silence + 2 * kBeatPeriod);
 }
 
 Duration NodeLease::oldest_age() const {

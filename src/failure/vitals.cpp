@@ -20,6 +20,13 @@ void Vitals::Run::extend(Time time, Time back_by, Duration excused) {
     break_ended = time;
   }
   until = std::max(until, time);
+  worked = std::max(worked, time);
+}
+
+void Vitals::Run::on_ready(Time time, Duration longest_wait, Duration excused) {
+  const Time before = worked;
+  if (time > until && time - before <= longest_wait) extend(time, time, excused);
+  worked = before;
 }
 
 Time Vitals::Run::worked_by(Time time) const {
@@ -44,6 +51,7 @@ Duration Vitals::look(const JobClock& clock, Time now, bool counts_alone) {
   const Time looked_at = engine_.until;
   own_wait_ = wait_since(engine_, node_.status.threads[kControl].core_wait.load());
   engine_.extend(now, now, own_wait_);
+  const Duration harmless = Limits(node_.job.silence).harmless;
   Time oldest = looked_at;
   Duration vouched{};
   bool counts = counts_alone;
@@ -53,18 +61,20 @@ Duration Vitals::look(const JobClock& clock, Time now, bool counts_alone) {
     if (ran != Duration{}) {
       const Duration wait = wait_since(rank.run, node_.ranks[local].queues->core_wait.load());
       rank.run.extend(rank.pulse.heard(), now, own_wait_ + wait);
-      rank.ran_at = clock.date_of(rank.run.until);
+      rank.ran_at = clock.date_of(rank.run.worked);
     }
+    rank.run.on_ready(node_.ranks[local].queues->ready_at.load(), harmless, own_wait_);
     vouched = std::max(vouched, ran);
-    counts = counts || ran != Duration{} || is_fresh(rank.run.until);
-    oldest = std::min(oldest, rank.run.until);
+    counts = counts || ran != Duration{} || is_fresh(rank.run.worked);
+    oldest = std::min(oldest, rank.run.worked);
   }
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
     const ThreadStatus& thread = node_.status.threads[lane];
     const Time ran_at = std::min(std::max(thread.ran_at.load(), thread.held_at.load()), now);
-    if (Run& run = lanes_[lane]; ran_at > run.until)
+    if (Run& run = lanes_[lane]; ran_at > run.worked)
       run.extend(ran_at, ran_at, own_wait_ + wait_since(run, thread.core_wait.load()));
-    oldest = std::min(oldest, lanes_[lane].until);
+    lanes_[lane].on_ready(thread.ready_at.load(), harmless, own_wait_);
+    oldest = std::min(oldest, lanes_[lane].worked);
   }
   uptime_.advance(now, vouched);
   uptime_.forget_before(oldest - node_.job.join_limit);  // Lanes date their waits before that.
@@ -119,7 +129,7 @@ std::optional<int> Vitals::paused_rank(const JobClock& clock, Duration limit) co
   for (int local = 0; local < std::ssize(ranks_); ++local) {
     const Rank& rank = ranks_[local];
     // The job's clock may be a beat behind, since it then moves only with heartbeats.
-    if (uptime_.since(rank.run.until) >= limit && clock.now() - rank.ran_at >= limit - kBeatPeriod)
+    if (uptime_.since(rank.run.worked) >= limit && clock.now() - rank.ran_at >= limit - kBeatPeriod)
       return local;
   }
   return std::nullopt;
@@ -127,14 +137,14 @@ std::optional<int> Vitals::paused_rank(const JobClock& clock, Duration limit) co
 
 Vitals::Pause Vitals::longest_pause(const JobClock& clock) const {
   const auto rank =
-      std::ranges::min_element(ranks_, {}, [](const Rank& each) { return each.run.until; });
+      std::ranges::min_element(ranks_, {}, [](const Rank& each) { return each.run.worked; });
   const Time now = clock.reading().wall;
-  return {now - uptime_.since(rank->run.until), now, node_.ranks[rank - ranks_.begin()].rank};
+  return {now - uptime_.since(rank->run.worked), now, node_.ranks[rank - ranks_.begin()].rank};
 }
 
 std::optional<int> Vitals::stuck_lane(Duration limit) const {
   for (int lane = 0; lane < node_.job.lanes; ++lane) {
-    if (uptime_.since(lanes_[lane].until) >= limit) return lane;
+    if (uptime_.since(lanes_[lane].worked) >= limit) return lane;
   }
   return std::nullopt;
 }

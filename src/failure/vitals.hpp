@@ -47,10 +47,11 @@ class Vitals {
   /// only when it ran together with all of the engine, while the node heard another. So faults that
   /// follow each other are one silence, but the pauses of different ranks do not add up. A thread
   /// that waits for a core counts as running, or those on a busy one would never run together.
+  /// That holds during the wait too, or a wait of the engine that follows would add to it.
   Time sign_of_life(const JobClock& clock);
 
-  Time rank_ran_at(int local) const { return ranks_[local].run.until; }
-  Time lane_ran_at(int lane) const { return lanes_[lane].until; }
+  Time rank_ran_at(int local) const { return ranks_[local].run.worked; }
+  Time lane_ran_at(int lane) const { return lanes_[lane].worked; }
   std::optional<int> paused_rank(const JobClock& clock, Duration limit) const;
   /// The longest that is going on.
   Pause longest_pause(const JobClock& clock) const;
@@ -63,14 +64,17 @@ class Vitals {
   struct Run {
     Time since;
     Time until;
+    Time worked = until;  ///< The same, but for a wait for a core that is still going on.
     // Its last break, even if that was too short for an outage.
     Time break_began{};
     Time break_ended{};
-    Duration core_wait{};  ///< Of its thread, as of `until`.
+    Duration core_wait{};  ///< Of its thread, as of `worked`.
 
     /// It worked at `time`. If that ends an outage, it was back by `back_by`. So much of the gap is
     /// `excused`, and counts towards neither an outage nor a break.
     void extend(Time time, Time back_by, Duration excused);
+    /// It was waiting for a core at `time`, which counts as work unless it has lasted too long.
+    void on_ready(Time time, Duration longest_wait, Duration excused);
     /// When it last worked, as of `time`.
     Time worked_by(Time time) const;
   };

@@ -74,6 +74,7 @@ void ProgressThread::work() {
 
 void ProgressThread::watch() {
   const CoreWait core_wait;
+  queues_.beating_thread.store(gettid());
   is_watching_ = true;
   while (!is_over() && !stopping_) {
     queues_.core_wait.store(core_wait.total());

@@ -88,6 +88,8 @@ schedule(decisions_lost_again_and_again P4 repairs)
 schedule(decisions_behind_slow_port P6 news_is_awaited)
 schedule(choked_ports P6 choking news_is_awaited)
 schedule(heartbeats_fill_ports P6 halt_is_progress news_is_awaited)
+schedule(starved_in_turn P7 wait_for_core_is_life)
+schedule(starved_for_good P4 long_wait_is_a_pause)
 schedule(deaf_node_at_leaving P6 leaving_is_published)
 
 # Expected failures: journal/bugs/hidden-queue.md.

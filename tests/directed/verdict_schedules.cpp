@@ -88,6 +88,11 @@ void starve(const Play& play, int node, Duration time) {
                .is_starvation = true});
 }
 
+void starve_rank(const Play& play, int node, Duration time) {
+  play.strike(
+      {.type = sim::Fault::Type::pause_rank, .rank = node, .length = time, .is_starvation = true});
+}
+
 // Long paths, on which the alarm comes only with the lease.
 
 /// The decision takes longer than the verdict has left.
@@ -305,6 +310,24 @@ void heartbeats_fill_ports(Play& play) {
 /// The same, with deeper queues that begin to fill only as the alarm is due. This is an open bug.
 void heartbeats_hide_verdict(Play& play) { narrow_ports(play, 1, 3s, 16'000, 24'000); }
 
+// Busy cores.
+
+/// A rank waits for a core, and its engine begins to just before the rank gets one.
+void starved_in_turn(Play& play) {
+  play.scenario.must_succeed = true;
+  Event& first = play.later(play.all_joined(), 1s).then([&play] { starve_rank(play, 1, 1900ms); });
+  play.later(first, 1850ms).then([&play] { starve(play, 1, 1900ms); });
+  play.program.compute(7s);
+}
+
+/// A rank never gets its core, and another node dies, so that the verdict takes all its time.
+void starved_for_good(Play& play) {
+  Event& first = play.later(play.all_joined(), 1s).then([&play] { starve_rank(play, 1, 20s); });
+  play.later(first, 2500ms).then([&play] { play.crash(2); });
+  for (const int node : play.all_nodes()) play.program.await(node, first.number);
+  play.program.run(play.program.barrier(play.all_nodes()));
+}
+
 // Leaving.
 
 /// Node 0 leaves, and only node 1's engine learns so. It then gets the alarm of the deaf node 2.
@@ -347,6 +370,8 @@ constexpr Schedule kSchedules[] = {
     {"choked_ports", 6, 8, choked_ports},
     {"heartbeats_fill_ports", 7, 7, heartbeats_fill_ports},
     {"heartbeats_hide_verdict", 7, 8, heartbeats_hide_verdict},
+    {"starved_in_turn", 3, 9, starved_in_turn},
+    {"starved_for_good", 4, 9, starved_for_good},
     {"deaf_node_at_leaving", 3, 3, deaf_node_at_leaving},
 };
 

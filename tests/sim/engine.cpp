@@ -110,6 +110,11 @@ class Driven final : public EngineThread {
     // Stands in for the passes of idle lanes, which would make up for a lost wake-up.
     for (int lane = 0; !kIsLane && lane < engine_.node_.job.lanes; ++lane)
       if (!is_stuck(lane)) engine_.status().threads[lane].ran_at = engine_.clock();
+    // Stands in for what Linux tells of a rank that waits for a core.
+    for (const auto& [local, until] : engine_.starved_until) {
+      if (!kIsLane && stage_.now() < until)
+        engine_.node_.ranks[local].queues->ready_at = engine_.clock();
+    }
     logic_->begin(engine_.clock());
   }
 

@@ -248,6 +248,8 @@ class World final : Actor {
     const Place place = job_.places[fault.rank];
     if (fault.only_lane) return hit(engines_[place.node].first_lane);
     hit(fault.hits_only_rank() ? ranks_[fault.rank].process : engines_[place.node].process);
+    if (fault.type == pause_rank && fault.is_starvation)
+      engines_[place.node].starved_until[place.local] = stage_.now() + fault.length;
     if (fault.type == crash_rank) engines_[place.node].on_rank_ended(place.local);
     if (fault.type != crash_node && fault.type != pause_node) return;
     for (int rank = 0; rank < job_.ranks; ++rank) {

@@ -7,7 +7,7 @@ add_executable(unit_tests base_test.cpp connection_test.cpp call_pace_test.cpp c
 target_sources(unit_tests PRIVATE block_queue_test.cpp credit_test.cpp endpoint_test.cpp
                                   orders_test.cpp slab_pace_test.cpp slots_test.cpp verdict_test.cpp footprint_test.cpp
                                   doorbells_test.cpp strangers_test.cpp starvation_test.cpp copy_test.cpp
-                                  engine_start_test.cpp socket_test.cpp held_lanes_test.cpp)
+                                  engine_start_test.cpp socket_test.cpp held_threads_test.cpp)
 target_sources(unit_tests PRIVATE exposed_memory_test.cpp loans_test.cpp process_memory_test.cpp)
 target_sources(unit_tests PRIVATE grid_test.cpp)
 target_sources(unit_tests PRIVATE engine_loop_test.cpp rings_test.cpp)

@@ -1,6 +1,8 @@
-#include "engine/held_lanes.hpp"
+#include "engine/held_threads.hpp"
 
 #include <fcntl.h>
+
+#include <utility>
 
 #include "base/fd.hpp"
 
@@ -18,14 +20,14 @@ char state_of(const std::filesystem::path& thread) {
 
 }  // namespace
 
-void HeldLanes::enrol(int lane) {
+void HeldThreads::enrol(int lane) {
   std::error_code without_proc;
   const std::scoped_lock lock(mutex_);
   folders_[lane] = "/proc" / std::filesystem::read_symlink("/proc/thread-self", without_proc);
 }
 
 /// A lane that a debugger has stopped does not sleep, and does not answer its bell either.
-void HeldLanes::look_at_idle(int lane, Time now) {
+void HeldThreads::look_at_idle(int lane, Time now) {
   ThreadStatus& thread = status_.threads[lane];
   Time ran_at = thread.ran_at.load();
   if (ran_at > now || !thread.is_idle.load()) return;
@@ -35,8 +37,33 @@ void HeldLanes::look_at_idle(int lane, Time now) {
       ran_at, now + kLongestSleep - now.time_since_epoch() % kLongestSleep);
 }
 
-void HeldLanes::look(Time now) {
+/// A thread that is to stop shows as ready until it gets a core, so its process is asked too.
+bool HeldThreads::is_ready(const Rank& rank) {
+  if (rank.queues->pid != rank.pid) return false;  // Its threads have other numbers here.
+  const std::filesystem::path process = "/proc/" + std::to_string(rank.pid);
+  return state_of(process / "task" / std::to_string(rank.queues->beating_thread.load())) == 'R' &&
+         state_of(process) != 'T';
+}
+
+void HeldThreads::find_ready(Time now) {
+  for (int lane = 0; lane < std::ssize(folders_); ++lane) {
+    ThreadStatus& thread = status_.threads[lane];
+    if (now - thread.ran_at.load() > kBeatPeriod && state_of(folders_[lane]) == 'R')
+      thread.ready_at.store(now);
+  }
+  for (Rank& rank : ranks_) {
+    const std::uint64_t beat = rank.queues->beat.load();
+    if (std::exchange(rank.beat, beat) != beat) rank.beat_at = now;
+    if (now - rank.beat_at > 3 * kBeatPeriod / 2 && is_ready(rank)) rank.queues->ready_at.store(now);
+  }
+}
+
+void HeldThreads::look(Time now) {
   const std::scoped_lock lock(mutex_);
+  if (now >= next_search_) {
+    next_search_ = now + kBeatPeriod / 2;
+    find_ready(now);
+  }
   for (int lane = 0; lane < std::ssize(folders_); ++lane) {
     look_at_idle(lane, now);
     ThreadStatus& thread = status_.threads[lane];

@@ -1,4 +1,4 @@
-#include "engine/held_lanes.hpp"
+#include "engine/held_threads.hpp"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -69,7 +69,7 @@ class LateLanes : public testing::Test {
       static_cast<std::size_t>(getpagesize())};
   std::unique_ptr<NodeStatus> status_ = std::make_unique<NodeStatus>();
   Rings rings_;
-  HeldLanes lanes_{*status_, rings_, 3};
+  HeldThreads lanes_{*status_, rings_, 3};
   std::atomic<int> end_ = 0;
   std::vector<std::jthread> threads_;
 };
@@ -96,16 +96,47 @@ TEST_F(LateLanes, WithoutACopyNoneIsHeld) {
 TEST(IdleLanes, AreVouchedForOnlyWhileTheyAreSeenAsleep) {
   const auto status = std::make_unique<NodeStatus>();
   Rings rings;
-  HeldLanes lanes(*status, rings, 2);
+  HeldThreads lanes(*status, rings, 2);
   for (ThreadStatus& thread : status->threads) thread.is_idle = true, thread.asleep = 1;
   std::atomic<int> end = 0;
   const std::jthread sleeper([&] { lanes.enrol(0), end.wait(0); });
   while (status->threads[0].ran_at.load() == Time{}) usleep(1000), lanes.look(clock_now());
-  EXPECT_LE(status->threads[0].ran_at.load(), clock_now() + HeldLanes::kLongestSleep);
+  EXPECT_LE(status->threads[0].ran_at.load(), clock_now() + HeldThreads::kLongestSleep);
   EXPECT_EQ(status->threads[1].ran_at.load(), Time{});
   EXPECT_NE(rings.counts[1], 0) << "it must show itself";
   end.store(1);
   end.notify_all();
+}
+
+/// Linux shows a thread that runs like one that waits for a core.
+TEST(LateThreads, AreReadyUnlessTheySleep) {
+  for (const bool sleeps : {false, true}) {
+    const auto status = std::make_unique<NodeStatus>();
+    const auto queues = std::make_unique<RankQueues>();
+    queues->pid = getpid();
+    Rings rings;
+    HeldThreads threads(*status, rings, 1);
+    threads.enrol(*queues, getpid());
+    std::atomic<int> end = 0;
+    const std::jthread late([&] {
+      threads.enrol(0);
+      queues->beating_thread = gettid();
+      if (sleeps) end.wait(0);
+      while (end.load() == 0) continue;
+    });
+    while (queues->beating_thread.load() == 0) usleep(1000);
+    Time now = clock_now();
+    const auto is_as_expected = [&] {
+      threads.look(now += kBeatPeriod);
+      return (status->threads[0].ready_at.load() != now) == sleeps &&
+             (queues->ready_at.load() != now) == sleeps;
+    };
+    int tries = 0;
+    while (!is_as_expected() && ++tries < 20'000) usleep(1000);
+    EXPECT_LT(tries, 20'000);
+    end.store(1);
+    end.notify_all();
+  }
 }
 
 }  // namespace
