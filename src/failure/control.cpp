@@ -314,7 +314,7 @@ bool Control::awaits_news() const {
 /// this node's error late.
 bool Control::has_no_time_to_linger() const {
   return agreement_.is_final() && !is_slow() && !is_choked() &&
-         lease_.oldest_age() >= limits_.verdict;
+         deadline_age() >= limits_.verdict;
 }
 
 /// Over a distance the alarm comes too late to leave time for an engine that waits for a core.
@@ -323,8 +323,16 @@ Duration Control::longest_gap() const {
                   lease_.slowness() == Slowness::distant ? limits_.starvation : Duration{});
 }
 
+/// A crash raises the alarm seconds before a silence would. Its verdict need not use all that time
+/// to wait for a member that has died, as the victim's engine does if the whole machine is dying.
+/// It keeps at least half. Nodes whose alarms come within 1.3 s of the crash get the same deadline.
+Duration Control::head_start() const {
+  if (age_at_alarm_ >= limits_.verdict / 2 || is_slow() || is_choked()) return {};
+  return std::min(limits_.verdict / 2 - age_at_alarm_, limits_.starvation);
+}
+
 Duration Control::verdict_age() const {
-  return std::min(lease_.oldest_age(), awaits_news() ? limits_.lease : Duration::max());
+  return std::min(deadline_age(), awaits_news() ? limits_.lease : Duration::max());
 }
 
 /// The fault may be a path that drops all but small datagrams. Fragments are lost more easily, so
@@ -337,7 +345,7 @@ int Control::alarm_mtu() const {
 
 void Control::show_age() {
   shown_age_ = verdict_age();
-  const Duration age = shown_age_ - (longest_gap() - kLongestGap);
+  const Duration age = shown_age_ - head_start() - (longest_gap() - kLongestGap);
   node_.status.beat.store({static_cast<std::uint16_t>(node_.status.beat.load().count + 1),
                            static_cast<std::uint16_t>(lease_.stalest()),
                            static_cast<std::uint32_t>(std::clamp<std::int64_t>(
@@ -372,6 +380,7 @@ void Control::raise(const Cause& cause) {
   if (cause.code == Code::engine_lost) std::erase(in_touch, cause.node);
   agreement_.raise(cause, in_touch, now_);
   lease_.halt(cause);
+  age_at_alarm_ = std::max(lease_.oldest_age(), Duration{});
 }
 
 void Control::settle() {
@@ -403,7 +412,7 @@ void Control::settle() {
   // P6 does not bind a node that was paused. Its floods would only put off the others' errors, and
   // they cannot tell it from one whose datagrams were lost. So it says nothing but its last word.
   is_latecomer_ |= lease_.vitals().last_stall() > limits_.starvation && !is_slow() &&
-                   lease_.oldest_age() >= limits_.last_news;
+                   deadline_age() >= limits_.last_news;
   const bool stands = (!is_latecomer_ || settled_at_ != kNever) && agreement_.poll(now_, send);
   if (settled_at_ == kNever) {
     if (!agreement_.has_joined()) return;

@@ -67,6 +67,8 @@ class Control {
   bool awaits_news() const;
   bool has_no_time_to_linger() const;
   Duration longest_gap() const;
+  Duration head_start() const;
+  Duration deadline_age() const { return lease_.oldest_age() + head_start(); }
   Duration verdict_age() const;
   int alarm_mtu() const;
   void show_age();
@@ -106,6 +108,7 @@ class Control {
   bool is_latecomer_ = false;  ///< It has woken from a pause near the deadline.
   bool has_published_ = false;
   Duration shown_age_{};
+  Duration age_at_alarm_ = Duration::max();
   Time raised_at_;
   Time heard_at_;  ///< When a heartbeat or an alarm last came.
   Time settled_at_ = kNever;

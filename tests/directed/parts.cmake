@@ -76,6 +76,9 @@ part(sparse_arrivals failure/overload.cpp "kLongestGapInStretch" "kLongestLull" 
 part(sparse_arrivals failure/overload.cpp "kLongestGapInStretch" "kLongestLull" "other.late_until + ")
 part(growing_queue failure/overload.cpp "std::clamp(now - news_.late_until, kLongestLull, kLongestGapInStretch)" "kLongestLull")
 
+# A verdict that began early ends early.
+part(head_start failure/control.cpp "age_at_alarm_ >= limits_.verdict / 2" "true")
+
 # A thread that waits for a core runs, unless it waits too long.
 part(wait_for_core_is_life failure/vitals.cpp "time - before <= longest_wait" "false")
 part(long_wait_is_a_pause failure/node_lease.cpp "cause.code == Code::rank_silent" "false")

@@ -310,6 +310,30 @@ void heartbeats_fill_ports(Play& play) {
 /// The same, with deeper queues that begin to fill only as the alarm is due. This is an open bug.
 void heartbeats_hide_verdict(Play& play) { narrow_ports(play, 1, 3s, 16'000, 24'000); }
 
+// A machine that dies.
+
+/// A rank dies, and the rest of its node once its alarm is out. A silent node would take 3.6 s.
+void dying_machine(Play& play) {
+  const int victim = play.dice.between(0, play.nodes() - 1);
+  const int witness = (victim + 1) % play.nodes();
+  Event& crash = play.later(play.all_joined(), 1s).then([&play, victim] {
+    play.strike({.type = sim::Fault::Type::crash_rank, .rank = victim});
+  });
+  play.halted(witness).then([&play, victim] { play.crash(victim); });
+  play.drop("its further words", [victim](const Sent& sent) {
+    return sent.from == victim && is_summary(sent);
+  });
+  for (const int node : play.all_nodes()) play.program.await(node, crash.number);
+  play.program.run(play.program.barrier(play.all_nodes()));
+  const Event& limit = play.later(crash, 3700ms);
+  play.when("all survivors have an agreed verdict in time", [&play, &limit, victim] {
+    return !limit.has_happened() && std::ranges::all_of(play.all_nodes(), [&](int node) {
+      return node == victim || play.status(node).is_agreed.load();
+    });
+  });
+  play.program.compute(5s);
+}
+
 // Busy cores.
 
 /// A rank waits for a core, and its engine begins to just before the rank gets one.
@@ -370,6 +394,7 @@ constexpr Schedule kSchedules[] = {
     {"choked_ports", 6, 8, choked_ports},
     {"heartbeats_fill_ports", 7, 7, heartbeats_fill_ports},
     {"heartbeats_hide_verdict", 7, 8, heartbeats_hide_verdict},
+    {"dying_machine", 3, 16, dying_machine},
     {"starved_in_turn", 3, 9, starved_in_turn},
     {"starved_for_good", 4, 9, starved_for_good},
     {"deaf_node_at_leaving", 3, 3, deaf_node_at_leaving},
