@@ -12,6 +12,9 @@ using Word = Alarm::Word;
 /// Precedes each part. `steps` and `news` are followed by a number, and then only by steps.
 enum class Part : std::uint8_t { cause, receipts, summary, steps, news };
 
+/// Stands for the word of a question whose step is followed by a date.
+constexpr auto kDatedQuestion = std::uint8_t{128};
+
 struct CauseHead {
   std::int32_t code;
   std::int32_t rank;
@@ -56,7 +59,8 @@ std::optional<VoteMessage> read_decision(Bytes& message) {
 }
 
 std::optional<Alarm::Step> read_step(Bytes& message, int nodes) {
-  const Word word = take<Word>(message).value_or(Word::none);
+  const std::uint8_t first = take<std::uint8_t>(message).value_or(0);
+  const Word word = first == kDatedQuestion ? Word::question : Word{first};
   if (word == Word::none || word > Word::decision) return std::nullopt;
   if (word == Word::decision) {
     const std::optional<VoteMessage> decision = read_decision(message);
@@ -65,6 +69,8 @@ std::optional<Alarm::Step> read_step(Bytes& message, int nodes) {
   }
   const std::optional<StepId> id = take<StepId>(message);
   if (!id) return std::nullopt;
+  if (first == kDatedQuestion)
+    return Alarm::Step{.word = word, .id = *id, .voted_after = take<Time>(message).value_or(Time{})};
   if (word == Word::question) return Alarm::Step{word, *id};
   const std::optional<std::uint16_t> holder = take<std::uint16_t>(message);
   if (!holder || *holder >= nodes) return std::nullopt;
@@ -106,7 +112,14 @@ void Alarm::write_number(std::vector<std::byte>& message, std::uint32_t number, 
 void Alarm::write(std::vector<std::byte>& message, Word word, const StepId& id, int holder) {
   append(message, bytes_of(word));
   append(message, bytes_of(id));
-  if (word != Word::question) append(message, bytes_of(static_cast<std::uint16_t>(holder)));
+  append(message, bytes_of(static_cast<std::uint16_t>(holder)));
+}
+
+void Alarm::write_question(std::vector<std::byte>& message, const StepId& id, Time voted_after) {
+  const bool is_dated = voted_after != Time{};
+  append(message, is_dated ? bytes_of(kDatedQuestion) : bytes_of(Word::question));
+  append(message, bytes_of(id));
+  if (is_dated) append(message, bytes_of(voted_after));
 }
 
 void Alarm::write(std::vector<std::byte>& message, const VoteMessage& decision) {

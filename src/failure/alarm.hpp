@@ -24,6 +24,8 @@ struct Alarm {
     StepId id;
     std::uint16_t holder = 0;
     std::optional<VoteMessage> decision{};
+    /// Of a question, or zero: the clock of every engine had passed this before some node voted.
+    Time voted_after{};
   };
 
   /// Which of a contact's last datagrams of steps have been read.
@@ -60,6 +62,7 @@ struct Alarm {
   /// Steps follow it.
   static void write_number(std::vector<std::byte>& message, std::uint32_t number, bool is_news);
   static void write(std::vector<std::byte>& message, Word word, const StepId& id, int holder);
+  static void write_question(std::vector<std::byte>& message, const StepId& id, Time voted_after);
   static void write(std::vector<std::byte>& message, const VoteMessage& decision);
 
   /// Stops at the first part that is malformed.

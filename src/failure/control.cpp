@@ -52,6 +52,7 @@ void Control::begin(Time now) {
   // After the halt: see vote_log.hpp. It is a pass later, so that simulated ranks run in between.
   read_logs();
   agreement_.join(ledger_.undecided());
+  for (const StepId& id : ledger_.undecided()) agreement_.date(id, ledger_.date_of_vote(id));
 }
 
 void Control::receive(Bytes bytes, Duration waited) {
@@ -138,10 +139,11 @@ bool Control::on_leaving(int node, Bytes message) {
 
 void Control::read_logs() {
   ledger_.read_logs([this](const VoteMessage& decision) { on_decision(decision); });
+  ledger_.date_later_votes(lease_.passed_by_all());
 }
 
 void Control::on_decision(const VoteMessage& decision) {
-  agreement_.remember(decision, vote_time_);
+  agreement_.remember(decision, vote_time_, lease_.clock().now());
   if (!decision.commits()) return;
   const Operation operation = decision.header.arguments.operation;
   if (operation == Operation::join) lease_.end_start_up();

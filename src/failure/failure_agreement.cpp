@@ -25,7 +25,7 @@ FailureAgreement::FailureAgreement(const JobMap& job, int self, std::size_t most
   relays_ = std::ssize(peers_) + 1 < nodes_;
 }
 
-void FailureAgreement::remember(const VoteMessage& decision, Time now) {
+void FailureAgreement::remember(const VoteMessage& decision, Time now, Time date) {
   const StepId& id = decision.header.id;
   // Every member has finished the plan's steps, and nobody waits for a farewell.
   const bool is_farewell = decision.commits() && decision.header.arguments.planning == kFarewell;
@@ -37,13 +37,13 @@ void FailureAgreement::remember(const VoteMessage& decision, Time now) {
     last_decisions_.erase(last);
   }
   if (!is_farewell)
-    last_decisions_[id.context] = memories_.insert(memories_.begin(), {decision, now});
+    last_decisions_[id.context] = memories_.insert(memories_.begin(), {decision, now, date});
 }
 
 void FailureAgreement::forget_older_than(Time time) {
   for (; !memories_.empty() && memories_.back().when < time; memories_.pop_back()) {
     const StepId& id = memories_.back().decision.header.id;
-    forgotten_.add(id);
+    forgotten_.add(id, memories_.back().date);
     last_decisions_.erase(id.context);
   }
 }
@@ -249,6 +249,7 @@ void FailureAgreement::on_motion(std::uint32_t motion, Time now) {
 
 void FailureAgreement::on_step(int sender, const Alarm::Step& step, Time now) {
   StepFate& fate = step.word == Alarm::Word::question ? ask(step.id) : add(step.id);
+  fate.voted_after = std::max(fate.voted_after, step.voted_after);
   if (step.decision) {
     if (fate.is_missing()) {
       sender_.on_fetched(now);
@@ -334,7 +335,7 @@ bool FailureAgreement::is_agreed() const {
   const bool follows_hearsay = nodes_ != 1 && !is_heard();
   // This node's ranks may have succeeded in a step that it now takes for undecided.
   const bool has_forgotten = std::ranges::any_of(verdict_.fates, [&](const StepFate& fate) {
-    return !fate.is_decided && forgotten_.may_include(fate.id);
+    return !fate.is_decided && !fate.is_own && forgotten_.may_include(fate.id, fate.voted_after);
   });
   return is_majority && !follows_hearsay && !has_forgotten && missing_ == 0;
 }

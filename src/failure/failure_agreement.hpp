@@ -30,7 +30,8 @@ class FailureAgreement {
   FailureAgreement(const JobMap& job, int self, std::size_t most_bytes);
 
   /// Keeps a decision for as long as another engine could still be waiting for it.
-  void remember(const VoteMessage& decision, Time now);
+  /// `date` is on the job's clock.
+  void remember(const VoteMessage& decision, Time now, Time date = kNever);
   void forget_older_than(Time time);
 
   std::optional<Cause> cause_in(Bytes alarm) const;
@@ -39,6 +40,8 @@ class FailureAgreement {
   // Call these after raise().
   /// Call once all of the node's decisions are remembered.
   void join(const std::vector<StepId>& undecided);
+  /// Call for each of those. See Alarm::Step::voted_after.
+  void date(const StepId& id, Time voted_after) { ask(id).voted_after = voted_after; }
   /// It came in order after `delay`. Only its copies share its `number`.
   void receive(int sender, Bytes message, Time now, Duration delay = {}, std::uint64_t number = 0);
   /// Floods go to `sender` too, since the contacts may no longer lead there.
@@ -101,6 +104,7 @@ class FailureAgreement {
   struct Memory {
     VoteMessage decision;
     Time when;
+    Time date;
   };
 
   /// A node that alarms or heartbeats come from.

@@ -145,7 +145,10 @@ void NodeLease::beat(bool is_undecided) {
   const Duration echo_delay =
       queue() == Duration{} ? Duration{} : clock_.now() - proofs_[node_.index] - kLongestGap;
   outward_queue_ = std::max(queue(), std::min(outward_queue_, echo_delay));
-  echoed_.forget_before(std::ranges::min(proofs_));
+  const Time oldest = std::ranges::min(proofs_);
+  echoed_.forget_before(oldest);
+  // The end of start-up makes up proofs, and an engine forgets nothing in its first 12 limits.
+  if (oldest > Time(std::max(node_.job.join_limit, 10 * node_.job.silence))) passed_by_all_ = oldest;
   const Vitals::Pause pause = vitals_.longest_pause(clock_);
   // A rank that has died stands still too, and so seem all to an engine that has just woken.
   if (allowance_ == Duration{} && node_.status.ended_local.load() == 0 &&

@@ -74,6 +74,8 @@ class NodeLease {
   Duration time_alone() const;
   int stalest() const;
   Duration oldest_age() const;
+  /// A date that every engine's clock is known to have passed. It is zero in a young job.
+  Time passed_by_all() const { return passed_by_all_; }
   /// The nodes that have heard others, and been heard here, within `time`.
   std::vector<int> in_touch_within(Duration time) const;
   /// The pause of one of its ranks with which the silence of `node` began, if that is known.
@@ -159,6 +161,7 @@ class NodeLease {
   Time last_beat_;
   Time last_overload_;
   Time last_news_;
+  Time passed_by_all_;
   Time sign_of_life_;
   Time newest_;                ///< When the newest heartbeat was sent.
   std::vector<Time> hearing_;  ///< By node: when it last told this one that it hears others.

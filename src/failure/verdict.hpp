@@ -16,6 +16,7 @@ struct StepFate {
   /// While the decision is missing: a node that has it, and the contact that first said so.
   int holder = 0;
   int teller = 0;
+  Time voted_after{};  ///< See Alarm::Step.
 
   bool is_missing() const { return is_decided && !decision; }
 };

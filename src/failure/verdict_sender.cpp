@@ -296,6 +296,8 @@ std::size_t VerdictSender::send_steps(const Verdict& verdict, int node, Choice c
     const std::size_t before = steps.size();
     if (word == Word::decision) {
       Alarm::write(steps, *fate.decision);
+    } else if (word == Word::question) {
+      Alarm::write_question(steps, fate.id, fate.voted_after);
     } else {
       Alarm::write(steps, word, fate.id, fate.decision ? self_ : fate.holder);
     }

@@ -87,7 +87,7 @@ void VoteLedger::read_log(VoteLog& log, std::size_t local, std::vector<Unshown>&
     } else if (kind == Record::vote) {
       const StepId id = take<StepId>(rest).value_or(StepId{});
       entries_.erase(id.context);
-      in_doubt_[id.context] = {id.step, slot, take<Waiter>(rest).value_or(Waiter::own_call)};
+      in_doubt_[id.context] = {id.step, slot, take<Waiter>(rest).value_or(Waiter::own_call), date_};
     } else if (std::optional<VoteMessage> decision = VoteMessage::read(rest)) {
       // No other node can ask about a step that has not left this one.
       const Operation operation = decision->header.arguments.operation;

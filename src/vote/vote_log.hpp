@@ -56,7 +56,11 @@ class VoteLedger {
   void read_logs(const std::function<void(const VoteMessage&)>& on_decision);
   /// The steps that may have been decided without this node hearing of it, or confirming it.
   std::vector<StepId> undecided() const;
-  /// Of those, for how long the oldest that a call may wait for has been seen by this function.
+  /// The votes that later reads find get this date, which was known before the last read.
+  void date_later_votes(Time date) { date_ = date; }
+  /// Of a step that is undecided().
+  Time date_of_vote(const StepId& id) const { return in_doubt_.at(id.context).date; }
+  /// For how long the oldest undecided step that a call may wait for has been seen by this function.
   Duration longest_doubt(Time now, bool other_nodes_wait);
   /// The steps that wait for any vote, and that this function has seen to do so for `least`.
   StepFilter open_steps(Time now, Duration least);
@@ -73,6 +77,7 @@ class VoteLedger {
     std::uint64_t step;
     SlotPlace slot;
     Waiter waiter;
+    Time date;
     Time since = kNever;
   };
   struct Entry {
@@ -89,6 +94,7 @@ class VoteLedger {
   void show(const SlotPlace& place, const VoteMessage& decision) const;
 
   const Node& node_;
+  Time date_;
   std::map<std::uint64_t, Doubt> in_doubt_;  ///< By context.
   std::map<std::uint64_t, Entry> entries_;   ///< Likewise, of steps that are not yet in doubt.
   /// By log: the decisions that its writer may not have shown to the node's ranks. That is its

@@ -79,6 +79,9 @@ part(growing_queue failure/overload.cpp "std::clamp(now - news_.late_until, kLon
 # A verdict that began early ends early.
 part(head_start failure/control.cpp "age_at_alarm_ >= limits_.verdict / 2" "true")
 
+# A question says how new its step is.
+part(votes_are_dated failure/control.cpp "ledger_.date_of_vote(id)" "Time{}")
+
 # A thread that waits for a core runs, unless it waits too long.
 part(wait_for_core_is_life failure/vitals.cpp "time - before <= longest_wait" "false")
 part(long_wait_is_a_pause failure/node_lease.cpp "cause.code == Code::rank_silent" "false")

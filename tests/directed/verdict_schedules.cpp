@@ -334,6 +334,20 @@ void dying_machine(Play& play) {
   play.program.compute(5s);
 }
 
+/// In an old job a question has a date, which is before its vote, and not by much.
+void dated_question(Play& play) {
+  const NodeList pair = {kAsker, 2};
+  Event& crash = play.later(play.all_joined(), 33s).then([&play] { play.crash(2); });
+  for (const int node : play.all_nodes()) play.program.await(node, crash.number);
+  play.program.run(play.program.barrier(pair));
+  play.program.compute(6s);
+  play.watch("the dated questions", [](const Sent& sent) {
+    return sent.alarm && std::ranges::any_of(sent.alarm->steps, [](const Alarm::Step& step) {
+             return step.voted_after > Time(32s) && step.voted_after < Time(33500ms);
+           });
+  });
+}
+
 // Busy cores.
 
 /// A rank waits for a core, and its engine begins to just before the rank gets one.
@@ -395,6 +409,7 @@ constexpr Schedule kSchedules[] = {
     {"heartbeats_fill_ports", 7, 7, heartbeats_fill_ports},
     {"heartbeats_hide_verdict", 7, 8, heartbeats_hide_verdict},
     {"dying_machine", 3, 16, dying_machine},
+    {"dated_question", 3, 5, dated_question},
     {"starved_in_turn", 3, 9, starved_in_turn},
     {"starved_for_good", 4, 9, starved_for_good},
     {"deaf_node_at_leaving", 3, 3, deaf_node_at_leaving},

@@ -158,7 +158,7 @@ class AgreedVerdict : public testing::Test {
     VoteMessage decision{vote_for({.operation = operation}), {}};
     decision.header.id = kStep;
     decision.header.is_last = 1;
-    engines_[node].remember(decision, fake_.now);
+    engines_[node].remember(decision, fake_.now, fake_.now);
   }
   void halt(int node, const std::vector<int>& in_touch, const std::vector<StepId>& doubts) {
     engines_[node].raise({Code::rank_died, 0, 0, {}}, in_touch, fake_.now);
@@ -279,9 +279,29 @@ TEST_F(AgreedVerdict, IsNotClaimedByANodeThatHasForgottenItsDecision) {
   engines_[0].forget_older_than(fake_.now + std::chrono::minutes(1));
   halt(0, {0, 1, 2}, {});
   for (const int node : {1, 2}) halt(node, {0, 1, 2}, {kStep});
+  engines_[1].date(kStep, fake_.now);
   run(among({0, 1, 2}));
   EXPECT_TRUE(engines_[1].is_agreed() && !commits(1));
   EXPECT_FALSE(engines_[0].is_agreed());
+}
+
+/// Its filter of forgotten steps is full. Node 1 asks, and node 2 passes the question on.
+TEST_F(AgreedVerdict, OutlastsAMillionTeams) {
+  const Time last_team = fake_.now;
+  const Time later = last_team + std::chrono::minutes(1);
+  VoteMessage decision{vote_for({.operation = Operation::barrier}), {}};
+  for (const int node : {0, 1}) {
+    for (auto& context = decision.header.id.context = 1000; context < 1'000'000; ++context) {
+      engines_[node].remember(decision, last_team, last_team);
+      engines_[node].forget_older_than(later);
+    }
+  }
+  std::vector<StepId> doubts;
+  for (std::uint64_t context = 1; context < 6; ++context) doubts.push_back({context, 1});
+  for (const int node : {0, 1, 2}) halt(node, {0, 1, 2}, node == 1 ? doubts : std::vector<StepId>());
+  for (const StepId& id : doubts) engines_[1].date(id, later);
+  run({{0, 2}, {2, 0}, {1, 2}, {2, 1}});
+  for (const int node : {0, 1, 2}) EXPECT_TRUE(engines_[node].is_agreed()) << node;
 }
 
 /// A full port drops the floods between two members for a second, near the deadline.
