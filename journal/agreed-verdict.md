@@ -82,7 +82,8 @@ Each is a test in `unit.AgreedVerdict`. Random schedules had shown none of them.
 | A member shows A a state, hears no member, and then takes a decision from an outsider. A settles, and the others count it as a holder of the larger state. | The same, and an engine is no witness once it has settled. |
 | Decisions are forgotten after 12 silence limits. Pauses in turn can hide a dead link for longer, so B may still be in doubt then. | A Bloom filter of 128 KiB holds the forgotten steps. A node that may have forgotten an open step says "not agreed". |
 
-Keeping every decision would grow without bound in a program that makes teams in a loop. Dating the doubts would bring the clocks into the proof.
+Keeping every decision would grow without bound in a program that makes teams in a loop. Dating the doubts would bring the clocks into the proof,
+unless [a date is a proof that the asker held](bugs/verdict-not-agreed-after-a-million-teams.md).
 
 ## What a rank can know
 
