@@ -78,7 +78,7 @@ class Engine {
     status_listener_ = listen_for_status(config_.job.key);
     bulletin_file_ = make_memory_file("landfall-bulletin", sizeof(Bulletin));
     if (!config_.fabric.is_used) return;
-    cards_ = open_cards(segment_, RingLayout(config_.job).memory_bytes());
+    cards_ = open_cards(segment_, RingLayout(config_.job).memory_bytes(), clock_now);
     if (cards_[0]->needs_trial()) try_one_write(*cards_[0], segment_.config());
   }
 

@@ -4,13 +4,17 @@
 //   refusing  answers each write with ENOSYS, as cxi does before libfabric 2.5
 //   busy      never has room for a write
 //   losing    takes each write, and drops it
+//   slow      takes 0.3 s to connect, in the first write to each peer
 #include <dlfcn.h>
 #include <rdma/fi_domain.h>
 #include <rdma/fi_endpoint.h>
 #include <rdma/fi_rma.h>
+#include <unistd.h>
 
 #include <cstdlib>
+#include <set>
 #include <string_view>
+#include <tuple>
 
 namespace {
 
@@ -46,11 +50,19 @@ Calls& take_over(Calls*& calls, Calls& real) {
   return own;
 }
 
+bool connects_to(fi_addr_t peer) {
+  thread_local std::set<fi_addr_t> connected;
+  if (!has("OTHER_CARD", "slow") || !connected.insert(peer).second) return false;
+  usleep(300'000);
+  return true;
+}
+
 int open_endpoint(fid_domain* domain, fi_info* info, fid_ep** endpoint, void* context) {
   const int result = under_real_name(
       info->fabric_attr, [&] { return real_domain.endpoint(domain, info, endpoint, context); });
   if (result != 0) return result;
   take_over((*endpoint)->rma, real_rma).writedata = [](auto... arguments) -> ssize_t {
+    if (connects_to(std::get<5>(std::tuple(arguments...)))) return -FI_EAGAIN;
     if (has("OTHER_CARD", "busy")) return -FI_EAGAIN;
     if (has("OTHER_CARD", "losing")) return 0;
     if (has("OTHER_CARD", "refusing") || !has("FI_CXI_ENABLE_WRITEDATA", "1")) return -FI_ENOSYS;

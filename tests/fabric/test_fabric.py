@@ -64,9 +64,9 @@ class StartUp(FabricTest):
 class OtherCards(FabricTest):
     """other_card.cpp has these cards."""
 
-    def launch_on(self, card):
-        return self.launch(f"--nodes 2 --transport fabric --provider {card} --interface lo",
-                           STEPPER, 3,
+    def launch_on(self, card, size="--nodes 2", steps=3):
+        return self.launch(f"{size} --transport fabric --provider {card} --interface lo",
+                           STEPPER, steps,
                            env={"LD_LIBRARY_PATH": str(BIN / "other_card"), "OTHER_CARD": card})
 
     def test_one_that_takes_no_write_fails_the_start(self):
@@ -77,6 +77,9 @@ class OtherCards(FabricTest):
 
     def test_get_the_settings_that_they_need(self):
         self.succeeds(self.launch_on("fussy"))
+
+    def test_a_lane_is_not_stuck_while_it_connects_to_many_peers(self):
+        self.succeeds(self.launch_on("slow", "--nodes 13 --lanes 1", steps=1))
 
 
 class VerbsStartUp(FabricTest):

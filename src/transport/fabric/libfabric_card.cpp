@@ -67,6 +67,8 @@ void check_descriptors(int connections) {
 /// Every second spare lives twice as long as the others, and so on, up to twice so many periods.
 /// So some outlive the round trips of a long path, and at most five are open.
 constexpr std::uint64_t kLongestLife = 8;
+/// Far less than a heartbeat's period. See journal/bugs/lane-is-stuck-while-it-connects.md.
+constexpr Duration kConnectingPerPass = std::chrono::milliseconds(20);
 
 /// Its first endpoint is never closed, and its memory stays until the engine exits. Closing a
 /// registration stops no write that is under way, and ofi_rxm crashes if an endpoint is closed
@@ -76,12 +78,14 @@ constexpr std::uint64_t kLongestLife = 8;
 /// to.
 class LibfabricCard final : public SystemCard {
  public:
-  LibfabricCard(Provider& provider, const Segment& segment, int lane, std::size_t memory_bytes)
+  LibfabricCard(Provider& provider, const Segment& segment, int lane, std::size_t memory_bytes,
+                Time (*clock)())
       : provider_(provider),
         segment_(segment),
         lane_(lane),
         memory_(map_private(memory_bytes)),
-        peers_(segment.config().job.nodes) {
+        peers_(segment.config().job.nodes),
+        clock_(clock) {
     const EngineConfig& config = segment.config();
     provider.set_port(config.fabric.has_fixed_ports ? config.addresses[config.node].ports[lane]
                                                     : 0);
@@ -112,7 +116,10 @@ class LibfabricCard final : public SystemCard {
   }
 
   bool write(const Write& write) override {
-    const ssize_t result = post(write, peers_[write.peer].endpoint);
+    Peer& peer = peers_[write.peer];
+    if (!peer.has_taken_write && !has_time_to_connect()) return false;
+    const ssize_t result = post(write, peer.endpoint);
+    peer.has_taken_write |= result == 0;
     // Such as an error of connect(). Nothing was posted, and the next try connects again.
     if (result != 0 && result != -FI_EAGAIN) {
       unreported_.push_back({Event::Kind::refused, write.peer, write.label,
@@ -155,6 +162,7 @@ class LibfabricCard final : public SystemCard {
   }
 
   std::span<const Event> poll() override {
+    connects_until_ = kNever;
     events_.clear();
     events_.swap(unreported_);
     for (const auto& [number, endpoint] : endpoints_) read(endpoint.queue.get());
@@ -162,6 +170,15 @@ class LibfabricCard final : public SystemCard {
   }
 
  private:
+  /// verbs sets up a connection within the first write to a peer. A lane that did so for all its
+  /// peers in one pass could be taken for stuck. tcp only begins a connect().
+  bool has_time_to_connect() {
+    if (provider_.is_tcp()) return true;
+    const Time now = clock_();
+    connects_until_ = std::min(connects_until_, now + kConnectingPerPass);
+    return now < connects_until_;
+  }
+
   struct Closer {
     void operator()(auto* object) const { fi_close(&object->fid); }
   };
@@ -177,6 +194,7 @@ class LibfabricCard final : public SystemCard {
   struct Peer {
     fi_addr_t address = FI_ADDR_NOTAVAIL;
     std::uint64_t endpoint = 0;  ///< The number of the one that writes to it.
+    bool has_taken_write = false;
   };
 
   /// A write that has yet to complete. libfabric hands back its ticket, in place of a pointer.
@@ -283,6 +301,8 @@ class LibfabricCard final : public SystemCard {
   int lane_;
   std::span<std::byte> memory_;
   std::vector<Peer> peers_;
+  Time (*clock_)();
+  Time connects_until_ = kNever;
   std::map<std::uint64_t, Endpoint> endpoints_;  ///< Numbered as they were opened.
   std::uint64_t newest_ = 0;
   std::unordered_map<std::uintptr_t, Posted> posted_;
@@ -298,7 +318,7 @@ class LibfabricCard final : public SystemCard {
 
 }  // namespace
 
-SystemCards open_cards(const Segment& segment, std::size_t memory_bytes) {
+SystemCards open_cards(const Segment& segment, std::size_t memory_bytes, Time (*clock)()) {
   EngineConfig& config = segment.config();
   const JobMap& job = config.job;
   // Kept beyond the exit handlers, since a leak checker would report what is never closed.
@@ -312,7 +332,7 @@ SystemCards open_cards(const Segment& segment, std::size_t memory_bytes) {
   }
   if (provider.is_tcp()) guard_tcp_ports(segment);
   for (int lane = 0; lane < job.lanes; ++lane)
-    cards[lane] = std::make_shared<LibfabricCard>(provider, segment, lane, memory_bytes);
+    cards[lane] = std::make_shared<LibfabricCard>(provider, segment, lane, memory_bytes, clock);
   provider.set_port(0);  // For the spares.
   // Two lanes may connect to each other at once.
   if (provider.is_tcp()) check_descriptors(2 * job.lanes * (job.nodes - 1));

@@ -2,7 +2,8 @@
 
 namespace landfall {
 
-SystemCards open_cards(const Segment& /*segment*/, std::size_t /*memory_bytes*/) {
+SystemCards open_cards(const Segment& /*segment*/, std::size_t /*memory_bytes*/,
+                       Time (* /*clock*/)()) {
   throw Error(Code::startup,
               "this Landfall was built without libfabric's headers, so it has no --transport "
               "fabric: install those of 1.17 or later, and build it again");

@@ -23,6 +23,6 @@ using SystemCards = std::array<std::shared_ptr<SystemCard>, kMaxLanes + 1>;
 
 /// Loads libfabric, and opens a card with `memory_bytes` for each lane. It enters their addresses
 /// and their provider in the segment. Call it before other threads start, since it sets variables.
-SystemCards open_cards(const Segment& segment, std::size_t memory_bytes);
+SystemCards open_cards(const Segment& segment, std::size_t memory_bytes, Time (*clock)());
 
 }  // namespace landfall
