@@ -131,6 +131,8 @@ void NodeLease::beat(bool is_undecided) {
     if ((marks_[node] & Heartbeat::kBehind) != 0 || overload_.is_behind() || is_suspended_ ||
         is_silent(node))
       touch.since = clock_.now();
+    node_.status.is_heard_promptly[node].store(clock_.now() - proofs_[node] <= kLongestLoss,
+                                               std::memory_order_relaxed);
     node_.status.misses_no_vote[node].store((marks_[node] & Heartbeat::kUndecided) == 0,
                                             std::memory_order_relaxed);
   }

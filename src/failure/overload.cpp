@@ -101,6 +101,7 @@ Duration Overload::unproven_queue() const {
 bool Overload::look(const Vitals& vitals) {
   bool has_slow_reader = false;
   bool is_overrun = false;
+  bool has_backlog = false;
   bool has_queue = has_queued(control_, node_.status.threads[kControl].counts);
   Duration delay{};
   auto reader = readers_.begin();
@@ -109,6 +110,8 @@ bool Overload::look(const Vitals& vitals) {
     has_queue |= has_queued(*reader, counts);
     const std::uint64_t overruns = counts.overruns.get();
     is_overrun |= std::exchange(reader->overruns, overruns) != overruns;
+    const std::uint64_t backlogged = counts.backlogged.get();
+    has_backlog |= std::exchange(reader->backlogged, backlogged) != backlogged;
     delay = std::max(delay, take_delay(*reader++, counts));
   };
   for (int local = 0; local < std::ssize(node_.ranks); ++local)
@@ -129,6 +132,10 @@ bool Overload::look(const Vitals& vitals) {
     // Data for a lost node arrives nowhere. Probes sent in that lull would lengthen the queue.
     const Duration hidden = std::min(long_queue(), Limits(node_.job.silence).harmless);
     news_.overloaded_until = std::max(news_.overloaded_until, news_.congested_until + hidden);
+  }
+  if (has_backlog) {
+    const Duration lull = Limits(node_.job.silence).harmless;
+    news_.overloaded_until = std::max(news_.overloaded_until, wall() + kOverloadLasts + lull);
   }
   if (is_overrun) on_overrun();
   if (has_slow_reader) behind_until_ = wall() + kOverloadLasts;

@@ -13,7 +13,7 @@ namespace landfall {
 /// - While there is such a queue, or a short one overflows, or a rank or lane is far behind in
 ///   reading its socket, a probe or its answer may wait or be dropped. The job is then overloaded,
 ///   and a link is taken for dead only after a longer test. A path that has always been long is no
-///   overload.
+///   overload. A backlog of the job's own data on a fabric is one, though it delays no heartbeat.
 class Overload {
  public:
   /// What heartbeats spread. It is all dates, so none outlives its cause. They are on the job's
@@ -71,6 +71,7 @@ class Overload {
     std::uint64_t late = 0;
     std::uint64_t late_ms = 0;
     std::uint64_t queued = 0;
+    std::uint64_t backlogged = 0;
     std::uint64_t overruns = 0;
     Time read_at;
     Time drained_at;

@@ -33,6 +33,7 @@ struct alignas(kCacheLine) Counts {
   Count late;
   Count late_ms;
   Count queued;    ///< Those of them that took much longer than their sender's fastest.
+  Count backlogged;  ///< Nor this: the late ones on a fabric, while heartbeats were not late.
   Count overruns;  ///< Nor this: the full-size probes that came after several had not.
 
   /// Longer than the queues that the job's own traffic may build on a steady network.

@@ -154,6 +154,8 @@ struct NodeStatus {
   /// By node: its link has lately lost all heartbeats. Full probes are then urgent, or the loss of
   /// two would hide a short life of that link between two cuts.
   std::array<std::atomic<bool>, kMaxNodes> loses_heartbeats;
+  /// By node: its proof is new, so its heartbeats wait in no queue.
+  std::array<std::atomic<bool>, kMaxNodes> is_heard_promptly;
   /// By node: it has no step that has long been waiting for its decision, or for a halo's block.
   std::array<std::atomic<bool>, kMaxNodes> misses_no_vote;
   std::array<UnmissedSteps, kMaxNodes> unmissed_steps;  ///< By node. See Inquiries.

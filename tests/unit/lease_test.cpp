@@ -316,6 +316,22 @@ TEST_F(LeaseOfNode, CountsNoWaitOfALaneThroughASuspension) {
   EXPECT_TRUE(is_alarmed());
 }
 
+TEST_F(LeaseOfNode, TakesLateDataOnAFabricForAQueueOnlyIfHeartbeatsAreMissing) {
+  QueueMeter meter(fake_.status, lane_, true);
+  std::uint32_t stamp = 0;
+  const auto come_late = [&] {
+    stamp += 100'000;
+    meter.on_arrival(2, stamp, 0, QueueMeter::wall_stamp(fake_.status, fake_.now - 4s), fake_.now);
+  };
+  run(5s, [&] { lease_.on_heartbeat(1, heartbeat()); });
+  run(5s, [&] { lease_.on_heartbeat(1, heartbeat()), come_late(); });
+  EXPECT_EQ(lease_.queue(), 0s);
+  EXPECT_TRUE(lease_.overload().is_overloaded()) << "probes wait behind that data";
+  run(4s, come_late);
+  EXPECT_GT(lease_.queue(), 2s);
+  EXPECT_FALSE(is_alarmed());
+}
+
 TEST_F(LeaseOfNode, CountsOnlyDatagramsThatComeLateAndInOrder) {
   QueueMeter meter(fake_.status, lane_);
   const auto arrive = [&](std::uint32_t stamp, std::uint64_t number, Duration delay) {

@@ -9,12 +9,14 @@ namespace landfall {
 
 /// Shows the engine that one socket's datagrams come through a long queue, which holds heartbeats
 /// back too. A datagram that comes late, but in order, has been in one. A stray copy has not.
+/// On a fabric it may only have waited in its sender's own rings and buffers, which heartbeats skip.
 class QueueMeter {
  public:
   /// The job's wall clock, in 16 bits that wrap.
   using WallStamp = std::uint16_t;
 
-  QueueMeter(const NodeStatus& status, Counts& counts) : status_(status), counts_(counts) {}
+  QueueMeter(const NodeStatus& status, Counts& counts, bool is_on_fabric = false)
+      : status_(status), counts_(counts), is_on_fabric_(is_on_fabric) {}
 
   /// What a datagram that leaves at `time` must carry.
   static WallStamp wall_stamp(const NodeStatus& status, Time time) {
@@ -54,6 +56,10 @@ class QueueMeter {
     if (std::exchange(strays_, std::max(strays_ - 1, 0)) != 0) return {};
     if (delay < Counts::kLate) return delay;
     if (newest.is_in_hole) return {};
+    if (is_on_fabric_ && status_.is_heard_promptly[sender].load(std::memory_order_relaxed)) {
+      counts_.backlogged.add();
+      return delay;
+    }
     counts_.late_ms.add(delay.count());
     if (queueing > Counts::kLate / 2) counts_.queued.add();
     counts_.late.add();
@@ -105,6 +111,7 @@ class QueueMeter {
 
   const NodeStatus& status_;
   Counts& counts_;
+  bool is_on_fabric_;
   std::vector<Newest> newest_;  ///< By sender.
   Time woke_at_;
   int strays_ = 0;  ///< Each discredits the next datagram that comes in order.
