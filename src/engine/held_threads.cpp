@@ -54,7 +54,8 @@ void HeldThreads::find_ready(Time now) {
   for (Rank& rank : ranks_) {
     const std::uint64_t beat = rank.queues->beat.load();
     if (std::exchange(rank.beat, beat) != beat) rank.beat_at = now;
-    if (now - rank.beat_at > 3 * kBeatPeriod / 2 && is_ready(rank)) rank.queues->ready_at.store(now);
+    if (now - rank.beat_at > 3 * kBeatPeriod / 2 && is_ready(rank))
+      rank.queues->ready_at.store(now);
   }
 }
 

@@ -70,7 +70,8 @@ std::optional<Alarm::Step> read_step(Bytes& message, int nodes) {
   const std::optional<StepId> id = take<StepId>(message);
   if (!id) return std::nullopt;
   if (first == kDatedQuestion)
-    return Alarm::Step{.word = word, .id = *id, .voted_after = take<Time>(message).value_or(Time{})};
+    return Alarm::Step{
+        .word = word, .id = *id, .voted_after = take<Time>(message).value_or(Time{})};
   if (word == Word::question) return Alarm::Step{word, *id};
   const std::optional<std::uint16_t> holder = take<std::uint16_t>(message);
   if (!holder || *holder >= nodes) return std::nullopt;

@@ -333,8 +333,7 @@ bool Control::awaits_news() const {
 /// A verdict that stands is repeated only so that the others end sooner, which is no reason to make
 /// this node's error late.
 bool Control::has_no_time_to_linger() const {
-  return agreement_.is_final() && !is_slow() && !is_choked() &&
-         deadline_age() >= limits_.verdict;
+  return agreement_.is_final() && !is_slow() && !is_choked() && deadline_age() >= limits_.verdict;
 }
 
 /// Over a distance the alarm comes too late to leave time for an engine that waits for a core.

@@ -22,7 +22,8 @@ class LastPause {
   }
   /// Rounds up, so that passing a date on never makes it newer.
   std::uint8_t age(Time now) const {
-    return static_cast<std::uint8_t>(std::clamp<std::int64_t>((now - date_) / unit_ + 1, 0, kLongAgo));
+    return static_cast<std::uint8_t>(
+        std::clamp<std::int64_t>((now - date_) / unit_ + 1, 0, kLongAgo));
   }
 
  private:

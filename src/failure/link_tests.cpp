@@ -30,7 +30,8 @@ std::vector<int> LinkTests::beat(const NodeLease& lease, bool may_probe) {
   for (auto& [node, test] : tests_) test.since += std::max(gap - kLongestGap, Duration{});
   for (const Vitals::Wait& wait : waits) {
     const std::optional<Time> since = lease.unanswered_since(wait);
-    if (since && !answered_.contains(wait.node)) tests_.try_emplace(wait.node, Test{*since, wait.length});
+    if (since && !answered_.contains(wait.node))
+      tests_.try_emplace(wait.node, Test{*since, wait.length});
   }
 
   std::vector<int> due;

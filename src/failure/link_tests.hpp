@@ -25,7 +25,7 @@ class LinkTests {
 
  private:
   struct Test {
-    Time since;  ///< It has been probed without an answer from then on.
+    Time since;       ///< It has been probed without an answer from then on.
     Duration waited;  ///< The least that the call has, unless it has had an answer itself.
     bool has_met_pause = false;
     Time proof{};
@@ -34,8 +34,8 @@ class LinkTests {
   };
 
   Duration silence_;
-  std::map<int, Test> tests_;      ///< By node.
-  std::map<int, Time> answered_;   ///< Likewise.
+  std::map<int, Test> tests_;     ///< By node.
+  std::map<int, Time> answered_;  ///< Likewise.
   Time last_beat_;
 };
 

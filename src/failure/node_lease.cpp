@@ -152,7 +152,8 @@ void NodeLease::beat(bool is_undecided) {
   const Time oldest = std::ranges::min(proofs_);
   echoed_.forget_before(oldest);
   // The end of start-up makes up proofs, and an engine forgets nothing in its first 12 limits.
-  if (oldest > Time(std::max(node_.job.join_limit, 10 * node_.job.silence))) passed_by_all_ = oldest;
+  if (oldest > Time(std::max(node_.job.join_limit, 10 * node_.job.silence)))
+    passed_by_all_ = oldest;
   const Vitals::Pause pause = vitals_.longest_pause(clock_);
   // A rank that has died stands still too, and so seem all to an engine that has just woken.
   if (allowance_ == Duration{} && node_.status.ended_local.load() == 0 &&
@@ -222,7 +223,8 @@ std::vector<std::vector<std::byte>> NodeLease::heartbeat(std::size_t most_bytes)
   return Heartbeat::write(
       {clock_.reading(), sign_of_life_, overload_.news(), 0, vitals_.is_hearing(), is_unheard(),
        marks, victim_heard_.has_value(), overload_.hears_late(), circle_.greets(), pause_.since,
-       pause_.until, static_cast<std::uint16_t>(pause_.rank), engine_pause_.age(clock_.now()), rank_pause_.age(clock_.now()), overdue_vote, missed_contact_},
+       pause_.until, static_cast<std::uint16_t>(pause_.rank), engine_pause_.age(clock_.now()),
+       rank_pause_.age(clock_.now()), overdue_vote, missed_contact_},
       table, most_bytes);
 }
 

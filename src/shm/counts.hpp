@@ -32,9 +32,9 @@ struct alignas(kCacheLine) Counts {
   // Nor these: the datagrams that came in order after kLate or more, and the sum of their delays.
   Count late;
   Count late_ms;
-  Count queued;    ///< Those of them that took much longer than their sender's fastest.
+  Count queued;      ///< Those of them that took much longer than their sender's fastest.
   Count backlogged;  ///< Nor this: the late ones on a fabric, while heartbeats were not late.
-  Count overruns;  ///< Nor this: the full-size probes that came after several had not.
+  Count overruns;    ///< Nor this: the full-size probes that came after several had not.
 
   /// Longer than the queues that the job's own traffic may build on a steady network.
   static constexpr Duration kLate = std::chrono::milliseconds(400);

@@ -104,10 +104,10 @@ struct ThreadStatus {
   alignas(kCacheLine) std::atomic<std::uint32_t> asleep;
   std::atomic<Time> rung_at;
   alignas(kCacheLine)
-      std::atomic<Time> ran_at;     ///< Its last pass, or the end of the sleep that it has begun.
-  std::atomic<Time> held_at;        ///< When it was last seen to wait for a rank's memory.
-  std::atomic<Time> ready_at;       ///< Likewise, for a core.
-  std::atomic<bool> is_idle;        ///< A lane sleeps beyond `ran_at`, which HeldThreads then renews.
+      std::atomic<Time> ran_at;  ///< Its last pass, or the end of the sleep that it has begun.
+  std::atomic<Time> held_at;     ///< When it was last seen to wait for a rank's memory.
+  std::atomic<Time> ready_at;    ///< Likewise, for a core.
+  std::atomic<bool> is_idle;     ///< A lane sleeps beyond `ran_at`, which HeldThreads then renews.
   std::atomic<Duration> core_wait;  ///< See CoreWait. It is stored before `ran_at`.
   std::atomic<bool>
       is_copying;  ///< A lane copies a rank's ordinary memory, or waits for its turn to.

@@ -66,9 +66,9 @@ struct RankQueues {
   Bell caller_bell;  ///< Wakes the threads that wait or make progress.
   alignas(kCacheLine) std::atomic<std::uint32_t> watchers;  ///< Threads in wait_until.
   alignas(kCacheLine) std::atomic<std::uint64_t> beat;
-  std::atomic<Duration> core_wait;  ///< Of the thread that beats, which stores it first.
+  std::atomic<Duration> core_wait;    ///< Of the thread that beats, which stores it first.
   std::atomic<pid_t> beating_thread;  ///< In its own PID namespace.
-  std::atomic<Time> ready_at;  ///< When the engine last saw that thread wait for a core.
+  std::atomic<Time> ready_at;         ///< When the engine last saw that thread wait for a core.
   std::atomic<RankState> state;
   Text abort_reason;
 

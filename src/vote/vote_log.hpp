@@ -60,7 +60,8 @@ class VoteLedger {
   void date_later_votes(Time date) { date_ = date; }
   /// Of a step that is undecided().
   Time date_of_vote(const StepId& id) const { return in_doubt_.at(id.context).date; }
-  /// For how long the oldest undecided step that a call may wait for has been seen by this function.
+  /// For how long the oldest undecided step that a call may wait for has been seen by this
+  /// function.
   Duration longest_doubt(Time now, bool other_nodes_wait);
   /// The steps that wait for any vote, and that this function has seen to do so for `least`.
   StepFilter open_steps(Time now, Duration least);

@@ -320,9 +320,8 @@ void dying_machine(Play& play) {
     play.strike({.type = sim::Fault::Type::crash_rank, .rank = victim});
   });
   play.halted(witness).then([&play, victim] { play.crash(victim); });
-  play.drop("its further words", [victim](const Sent& sent) {
-    return sent.from == victim && is_summary(sent);
-  });
+  play.drop("its further words",
+            [victim](const Sent& sent) { return sent.from == victim && is_summary(sent); });
   for (const int node : play.all_nodes()) play.program.await(node, crash.number);
   play.program.run(play.program.barrier(play.all_nodes()));
   const Event& limit = play.later(crash, 3700ms);

@@ -30,7 +30,7 @@ class Engine final : public Waker {
   void dismantle();
 
   Process process;
-  Process first_lane;  ///< It can be stuck by itself.
+  Process first_lane;                 ///< It can be stuck by itself.
   std::map<int, Time> starved_until;  ///< By local rank.
   std::function<void(Bell&)> on_ring;
   /// Called whenever a lane may have written to a heap.

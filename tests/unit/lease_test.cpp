@@ -32,7 +32,9 @@ class LeaseOfNode : public testing::Test {
     lane_.late.add();
     lane_.late_ms.add(delay / 1ms);
   }
-  bool is_alarmed() const { return diagnose(fake_.node, lease_, LinkTests(fake_.node)).has_value(); }
+  bool is_alarmed() const {
+    return diagnose(fake_.node, lease_, LinkTests(fake_.node)).has_value();
+  }
 
   FakeNode fake_{0, 3};
   Time started_ = fake_.now;

@@ -298,7 +298,8 @@ TEST_F(AgreedVerdict, OutlastsAMillionTeams) {
   }
   std::vector<StepId> doubts;
   for (std::uint64_t context = 1; context < 6; ++context) doubts.push_back({context, 1});
-  for (const int node : {0, 1, 2}) halt(node, {0, 1, 2}, node == 1 ? doubts : std::vector<StepId>());
+  for (const int node : {0, 1, 2})
+    halt(node, {0, 1, 2}, node == 1 ? doubts : std::vector<StepId>());
   for (const StepId& id : doubts) engines_[1].date(id, later);
   run({{0, 2}, {2, 0}, {1, 2}, {2, 1}});
   for (const int node : {0, 1, 2}) EXPECT_TRUE(engines_[node].is_agreed()) << node;

@@ -9,7 +9,8 @@ namespace landfall {
 
 /// Shows the engine that one socket's datagrams come through a long queue, which holds heartbeats
 /// back too. A datagram that comes late, but in order, has been in one. A stray copy has not.
-/// On a fabric it may only have waited in its sender's own rings and buffers, which heartbeats skip.
+/// On a fabric it may only have waited in its sender's own rings and buffers, which heartbeats
+/// skip.
 class QueueMeter {
  public:
   /// The job's wall clock, in 16 bits that wrap.
