@@ -72,6 +72,11 @@ void FailureAgreement::join(const std::vector<StepId>& undecided) {
   on_change();
 }
 
+void FailureAgreement::date(const StepId& id, Time voted_after) {
+  if (const auto place = places_.find(id); place != places_.end())
+    verdict_.fates[place->second].voted_after = voted_after;
+}
+
 void FailureAgreement::volunteer(std::size_t most) {
   if (!has_joined_ || most <= volunteered_ || verdict_.stands()) return;
   volunteered_ = most;

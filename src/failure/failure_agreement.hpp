@@ -41,7 +41,7 @@ class FailureAgreement {
   /// Call once all of the node's decisions are remembered.
   void join(const std::vector<StepId>& undecided);
   /// Call for each of those. See Alarm::Step::voted_after.
-  void date(const StepId& id, Time voted_after) { ask(id).voted_after = voted_after; }
+  void date(const StepId& id, Time voted_after);
   /// It came in order after `delay`. Only its copies share its `number`.
   void receive(int sender, Bytes message, Time now, Duration delay = {}, std::uint64_t number = 0);
   /// Floods go to `sender` too, since the contacts may no longer lead there.
