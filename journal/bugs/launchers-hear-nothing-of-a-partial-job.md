@@ -15,6 +15,9 @@
 `Headway`, which every status already carries, has for each name the last attempt with such a checkpoint. `choose_base` drops a checkpoint in memory that this outdates, and keeps the name.
 From there the path is the one of a checkpoint whose holders are lost: the restore takes the disk, or fails. A job that is asked to grow first waits for the disk, and goes on at its size if that fails.
 
+A second tester (a model) found the mirror image. A job had all ranks only while it was small, grew beside a full disk, and the larger job took an old step from there.
+So every job with a folder waits for the disk before it moves, once its run has had such a checkpoint.
+
 | Option | Outcome |
 |---|---|
 | Compare memory with the folder in each restore | A restart from memory would wait for a stalled disk. |
@@ -26,4 +29,4 @@ From there the path is the one of a checkpoint whose holders are lost: the resto
 **Left.** If all of a job's ranks are with one launcher, and that dies within a message's time of the attempt's first checkpoint, the others have not heard of it.
 A growth that fails uses a restart, since only a checkpoint in memory tells that an attempt has made no new one.
 
-**Test.** `restart.unheld.*`. All five cases fail at `fcba93a1`.
+**Test.** `restart.unheld.*`. All its cases fail without their fix.

@@ -65,7 +65,8 @@ inline constexpr const char* kClaimRequest = "claim";
 /// Fields: kind, rank. A socket is attached, for the launchers' numbers for the run, the attempt
 /// and this launcher, the last hash that a kFolderRequest gave, and 1 if this launcher is a
 /// coordinator. Then the highest sequence that has been stored, an InputMark, whether the ranks
-/// should stop after their next checkpoint, and whether the job may shrink.
+/// should stop after their next checkpoint, whether the job may shrink, and whether an earlier
+/// attempt had a kUnheldRequest.
 inline constexpr const char* kNewestRequest = "newest";
 /// Fields: kind, rank, Pieces. Their file is attached.
 inline constexpr const char* kPiecesRequest = "pieces";

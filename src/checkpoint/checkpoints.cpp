@@ -66,6 +66,8 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
       rooms_{Room(memory), Room(memory)} {
   const LauncherNumbers numbers = holder_.numbers();
   may_shrink_ = numbers.may_shrink;
+  moves_by_disk_ =
+      !registration.checkpoint_dir.empty() && (!holder_.holds() || numbers.has_lacked_ranks);
   std::vector<int> node_of(job.size());
   for (int rank = 0; rank < job.size(); ++rank) node_of[rank] = job.node_of(rank);
   // The sites follow in the same table, as each node's first rank has them.
@@ -160,7 +162,7 @@ void Checkpoints::save(std::uint64_t step, GivenParts given, detail::Language la
 }
 
 bool Checkpoints::is_safe_to_move(std::uint64_t step) {
-  if (holder_.holds()) return true;
+  if (!moves_by_disk_) return true;
   // A disk that fails or stalls must not hold up every checkpoint.
   if (step_on_disk() < awaited_in_vain_) return false;
   if (wait_for_disk()) return true;

@@ -143,6 +143,8 @@ class Checkpoints {
   std::array<Room, 2> rooms_;
   int spare_ = 0;
   bool may_shrink_ = false;
+  bool moves_by_disk_ =
+      false;  ///< The next attempt's Job may lack ranks, and so the launchers' pieces.
   std::optional<Offer> confirmed_;
   std::optional<std::uint64_t>
       awaited_in_vain_;       ///< A step that did not reach the disk for a move.

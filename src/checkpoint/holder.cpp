@@ -143,9 +143,9 @@ LauncherNumbers Holder::numbers() const {
   if (socket_ < 0) return {};
   const Fields answer = ask(kNewestRequest);
   const auto number = [&](int field) { return number_at(answer, field); };
-  return {number(0),     number(1), number(2),
-          number(3),     number(4), {number(5), {number(6), number(7)}, number(8) != 0},
-          number(9) != 0};
+  return {number(0),      number(1),      number(2),
+          number(3),      number(4),      {number(5), {number(6), number(7)}, number(8) != 0},
+          number(9) != 0, number(10) != 0};
 }
 
 void Holder::note_folder(std::uint64_t view) const {

@@ -36,6 +36,7 @@ struct LauncherNumbers {
   std::uint64_t coordinates = 0;  ///< As in Site.
   AttemptProgress progress{};
   bool may_shrink = false;
+  bool has_lacked_ranks = false;  ///< In an earlier attempt, a Job had only some.
 };
 
 /// A rank's line to the launcher that holds its checkpoints. If the job cannot restart there is

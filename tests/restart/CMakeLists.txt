@@ -155,8 +155,9 @@ foreach(class Descriptors Threads Memory)
   set_tests_properties(restart.limits.${class} PROPERTIES LABELS no-sanitizer)
 endforeach()
 set_property(TEST restart.limits.Descriptors PROPERTY PROCESSORS 4)
-add_restart_tests(unheld Restarts FullDisks Growth)
-set_tests_properties(restart.unheld.FullDisks PROPERTIES LABELS no-sanitizer)
+add_restart_tests(unheld Restarts FullDisks Growth GrowthOnFullDisks)
+set_tests_properties(restart.unheld.FullDisks restart.unheld.GrowthOnFullDisks
+                     PROPERTIES LABELS no-sanitizer)
 add_library(dying_command MODULE dying_command.c)
 target_compile_definitions(dying_command PRIVATE _GNU_SOURCE)
 set_target_properties(dying_command PROPERTIES C_VISIBILITY_PRESET default

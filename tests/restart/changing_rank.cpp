@@ -2,7 +2,8 @@
 //
 //   changing_rank ATTEMPTS   A letter for each: `a` for all, `o` for one. Each makes two
 //                            checkpoints, and all but the last are then killed.
-//   changing_rank            Rank 0 alone makes checkpoints until the file "end" exists.
+//   changing_rank            Rank 0 alone makes checkpoints until the file "end" exists. While the
+//                            file "all_of_3" exists, three ranks make them together.
 
 #include <unistd.h>
 
@@ -26,12 +27,19 @@ void say(const landfall::Job& job, const char* what, std::uint64_t step) {
     ::dprintf(1, "%s %d of %d\n", what, static_cast<int>(step), number_in("LANDFALL_SIZE"));
 }
 
+bool sees_end(const landfall::Job& job) {
+  return job.world().allreduce(std::filesystem::exists("end") ? 1 : 0, landfall::Reduction::max) !=
+         0;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
   const std::string attempts = argc > 1 ? argv[1] : "";
   const std::size_t attempt = number_in("LANDFALL_RESTARTS");
-  const bool has_all = !attempts.empty() && attempts.at(attempt) == 'a';
+  const bool has_all = attempts.empty()
+                           ? number_in("LANDFALL_SIZE") == 3 && std::filesystem::exists("all_of_3")
+                           : attempts.at(attempt) == 'a';
   if (!has_all && number_in("LANDFALL_RANK") != 0) {
     while (!std::filesystem::exists("left")) ::usleep(10'000);
     return 0;
@@ -41,8 +49,8 @@ int main(int argc, char** argv) try {
   const auto state = landfall::named("step", step);
   job.restore(state);
   say(job, "restored", step);
-  for (const std::uint64_t last = step + 2;
-       attempts.empty() ? !std::filesystem::exists("end") : step < last; ::usleep(20'000)) {
+  for (const std::uint64_t last = step + 2; attempts.empty() ? !sees_end(job) : step < last;
+       ::usleep(20'000)) {
     ++step;
     job.checkpoint(step, state);
     say(job, "confirmed", step);

@@ -42,19 +42,24 @@ class FullDisks(DiskTest):
         self.assertEqual(restored(job.text), [0], job.text)
 
 
-class Growth(DiskTest):
-    def boot(self, node):
-        return self.launch_node(node, "--nodes 4 --min-nodes 3 --heap 1MiB --max-restarts 3 "
-                                f"--checkpoint-dir {self.dir}", MODEL)
+class GrowthTest(DiskTest):
+    VARIABLES = {}
 
-    def test_it_grows_again_and_loses_no_step(self):
+    def boot(self, node):
+        return self.launch(f"--nodes 4 --min-nodes 3 --heap 1MiB --max-restarts 3 --checkpoint-dir "
+                           f"{self.dir} --node-rank {node} --rendezvous 127.0.0.1:{self.port}",
+                           MODEL, env={"LANDFALL_TOKEN": "open sesame", **self.VARIABLES})
+
+    def shrink(self):
         jobs = [self.boot(node) for node in range(4)]
         jobs[0].await_text("confirmed 2 ")
         self.kill_launcher(jobs.pop())
         # As MPI would end it. The job itself has no rank there.
         self.signal_all(self.processes("changing_rank", rank=0), signal.SIGKILL)
         jobs[0].await_text(" of 3\n", 2)
-        jobs.append(self.boot(3))
+        return jobs
+
+    def grows_and_loses_no_step(self, jobs):
         jobs[0].await_text("restored", 3)
         (self.folder / "end").touch()
         text = "".join(map(self.succeeds, jobs))
@@ -62,6 +67,27 @@ class Growth(DiskTest):
         # The checkpoint at which the job stops does not return.
         last = int(re.findall(r"confirmed (\d+) of 3", text)[-1])
         self.assertEqual(restored(text)[-1], last + 1, text)
+
+
+class Growth(GrowthTest):
+    def test_it_grows_again_and_loses_no_step(self):
+        self.grows_and_loses_no_step(self.shrink() + [self.boot(3)])
+
+
+class GrowthOnFullDisks(GrowthTest):
+    VARIABLES = {"LD_PRELOAD": str(BIN / "libfailing_disk.so")}
+
+    def test_a_job_that_has_all_ranks_only_while_it_is_small_waits_for_the_disk(self):
+        (self.folder / "all_of_3").touch()
+        jobs = self.shrink()
+        (self.folder / "full").touch()
+        jobs.append(self.boot(3))
+        # A growth is due a second after the return, and a step takes 20 ms or more.
+        steps = jobs[0].text.count("confirmed")
+        jobs[0].await_text("confirmed", steps + 200)
+        (self.folder / "full").unlink()
+        self.assertEqual(jobs[0].text.count("restored"), 2, jobs[0].text)
+        self.grows_and_loses_no_step(jobs)
 
 
 if __name__ == "__main__":

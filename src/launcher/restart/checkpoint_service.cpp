@@ -258,7 +258,7 @@ void CheckpointService::answer_newest(int rank, const Fd& socket) {
   answer(rank,
          fields_of(plan.run, plan.ballot, seat ? plan.members[seat->node].launcher : 0,
                    folder_view_, attempt_.coordinates, attempt_.newest, input[0], input[1],
-                   attempt_.wants_to_move, may_shrink),
+                   attempt_.wants_to_move, may_shrink, !plan.headway.unheld.empty()),
          socket);
   attempt_.asked_to_move |= attempt_.wants_to_move;
 }
