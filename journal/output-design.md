@@ -50,7 +50,7 @@ A launch is one `landfall run` with its restarts, or one job under another launc
 
 Two mistakes of mine were caught by old tests. I sent every stream to its file's end after a cut, so a Fortran unit that was to replace an old file appended to it. And I let `leave` settle a file whose registering had just been refused, which took it over; that one I found by reading.
 
-**The code did not get shorter.** The paper expected 150 lines less. The files `output*` grew from 1,572 lines to about 2,300.
+**The code did not get shorter.** The paper expected 150 lines less. The files `output*` grew from 1,572 lines to about 2,500.
 `recall`, the ties to sizes, the stays and the list of ousted runs did go. But the checks of trust, two stored formats, parents and the journal's search cost more than those.
 
 ## Costs
@@ -66,7 +66,7 @@ Two mistakes of mine were caught by old tests. I sent every stream to its file's
 It also shuts an ext4 image down at such a call. It passed each seventh call of 12 further seeds, and found nothing: the holes below needed folders, users and ranks that it does not vary.
 It has no branches or other sizes, which only directed tests cover. No sync was left out to see it fail.
 
-A first tester found [ten holes](bugs/holes-in-the-new-design-of-output.md) within ten minutes.
+A first tester found [over a dozen holes](bugs/holes-in-the-new-design-of-output.md) within half an hour.
 
 ## Open
 

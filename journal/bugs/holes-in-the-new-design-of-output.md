@@ -1,6 +1,6 @@
-# Ten holes in the new design of registered output
+# Holes in the new design of registered output
 
-**Found by** an independent tester (a model), right after [the design](../output-design.md) was built. Eight were new.
+**Found by** an independent tester (a model), right after [the design](../output-design.md) was built. Most were new.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -12,7 +12,13 @@
 | They did after an upgrade under umask 002. | A note that the group may write to counted as none. | It makes the file a doubt, and is refused. |
 | A restart deleted a file that one rank had removed, and another had begun anew. | The two undid side by side. | Files that were begun last go first, with a vote. A file whose note has gone is not taken for the begun one. |
 | A retry on other ranks wrote all its records to an unlinked file. | The file's last rank removed it under its new one. | All ranks note what they have open before any undoes, and follow it after all have. A stream whose file is gone is refused. |
+| Every restart failed once, for a unit that was opened before the restore and registered after it. | Its flush took the cut for a full disk. | It is moved to the end first. |
+| Two components with one name were refused. | They shared a journal. | A job of some of the ranks has its folder in its identity. |
+| A folder that was moved, and left a link, ended the resume. | Saved paths were not resolved again. | They are. |
 | A restart dropped a colleague's records. | Each user has notes of their own. | The newcomer looks for the running job of the file's owner. |
 | A full working folder ended a job that writes elsewhere. | The journal is new there. | It does without, as in a read-only one. A full quota is not seen so. |
 
-**Tests.** `restart.registered.Copies`, `.Mounts`, `.Undoing` and `.OtherUsers`.
+**Tests.** `restart.registered.Copies`, `.Mounts`, `.Undoing` and `.OtherUsers`, `restart.units.Kills` and `restart.mpi_members.SharedFiles`.
+
+**Open.** Going back within an attempt, before the first checkpoint, keeps a piece of a unit that was replacing an older file: the journal has that file's length, and no hash.
+Ranks that remove one folder at the same moment may end the attempt, since each looks at it more than once.

@@ -92,10 +92,10 @@ Checkpoints::Checkpoints(Job& job, Memory& memory, const Registration& registrat
   }
   const std::uint64_t run = numbers.run != 0 ? numbers.run : registration.id;
   const std::string& folder = registration.checkpoint_dir;
-  outputs.attach({hash_text(registration.name, run),
-                  folder.empty() ? 0 : hash_text(pack({folder, registration.name})), run,
+  outputs.attach({0, folder.empty() ? 0 : hash_text(pack({folder, registration.name})), run,
                   numbers.attempt, registration.id, static_cast<std::uint64_t>(job.rank())},
-                 registration.name, folder, numbers.run != 0 || !folder.empty());
+                 registration.name, folder, numbers.run != 0 || !folder.empty(),
+                 registration.has_launcher() && !registration.has_all_ranks);
   if (folder.empty()) return;
   disk_.emplace(job, memory, registration, holder_, [this](const std::function<void()>& work) {
     attempt(work);

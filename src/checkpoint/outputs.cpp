@@ -80,10 +80,11 @@ std::uint64_t Outputs::identify_folder() try {
 }
 
 void Outputs::attach(const OutputOwner& owner, const std::string& name, const std::string& folder,
-                     bool can_return) {
+                     bool can_return, bool is_part) {
   const std::scoped_lock lock(mutex_);
   kin_.self = owner;
-  kin_.name = name;
+  kin_.name = is_part ? name + folder : name;
+  kin_.self.lineage = hash_text(kin_.name, owner.run);
   kin_.runs = {owner.run};
   if (!folder.empty()) home_ = Path(folder) / name;
   can_return_ = can_return;
@@ -117,6 +118,14 @@ void Outputs::add(const Path& path, std::optional<OutputWriter> writer) {
   file.is_by_path |= !writer;
   file.is_in_use = true;
   if (!has_begun_) return;
+  const auto go_to_end = [&](bool is_exact) {
+    writers_.reposition(
+        path, id_of(found), length_of(path), is_exact,
+        descriptor < 0 ? list_open_files() : list_open_files(std::vector{descriptor}));
+  };
+  // Fortran's flush would take the restore's cut for a loss.
+  if (open_at_restore_.erase(path) > 0 && changed_.contains(path) && file.can_cut)
+    go_to_end(file.was_cut.has_value());
   if (!file.is_taken) return settle(path, file, Way::unwritten);
   const bool is_changed = changed_.erase(path) > 0;
   const bool is_begun = file.can_cut && !could_cut;
@@ -130,11 +139,7 @@ void Outputs::add(const Path& path, std::optional<OutputWriter> writer) {
     file.mark = {length_of(path)};
     journal().begin(path, file.mark.length, false);
   }
-  if (is_changed && file.can_cut) {
-    writers_.reposition(
-        path, id_of(found), length_of(path), true,
-        descriptor < 0 ? list_open_files() : list_open_files(std::vector{descriptor}));
-  }
+  if (is_changed && file.can_cut) go_to_end(true);
 }
 
 void Outputs::waive(const Path& path) {

@@ -19,8 +19,9 @@ class Outputs {
 
   /// Before the first restore or checkpoint. Only a job that `can_return`, by a restart or from its
   /// `folder`, needs notes, syncs and declarations.
+  /// Jobs that are each a part of one launch may have one name.
   void attach(const OutputOwner& owner, const std::string& name, const std::string& folder,
-              bool can_return);
+              bool can_return, bool is_part);
   /// The launches that have claimed that folder.
   void meet(const std::vector<std::uint64_t>& claimants);
   /// `path` is canonical. `writer` is missing for a file that is never open at a checkpoint.
@@ -121,7 +122,8 @@ class Outputs {
   std::map<Path, File> files_;
   std::map<Path, Path> aliases_;
   std::map<Path, std::pair<std::uint64_t, std::vector<OpenFile>>>
-      watched_;             ///< With their lengths.
+      watched_;  ///< With their lengths.
+  std::set<Path> open_at_restore_;
   std::set<Path> swapped_;  ///< Open as an undo put another file there.
   std::set<Path> changed_;  ///< By the restore, and no stream has learnt of it.
   Path witness_;            ///< A file in use, whose note would show that this rank is replaced.

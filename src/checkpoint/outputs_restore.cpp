@@ -22,6 +22,13 @@ bool is_old(const Fields& fields) {
 
 std::size_t group_size(const Fields& fields) { return is_old(fields) ? 6 : 7; }
 
+/// A folder may have been moved since, and have left a link.
+Path follow_links(const Path& path) {
+  std::error_code hidden;
+  const Path folder = fs::canonical(path.parent_path(), hidden);
+  return hidden ? path : folder / path.filename();
+}
+
 }  // namespace
 
 std::string Outputs::describe_run() const {
@@ -151,6 +158,7 @@ void Outputs::follow_open_files() {
   for (const auto& [path, seen] : std::exchange(watched_, {})) {
     const auto& [length, descriptors] = seen;
     const FileId before = descriptors[0].id;
+    open_at_restore_.insert(path);
     const bool is_swapped = id_of(look_at(path)) != before;
     if (!is_swapped && length_of(path) >= length) continue;
     if (!fs::exists(path)) {
@@ -180,7 +188,8 @@ void Outputs::read_files(const Fields& fields, bool is_same_home) {
     const auto number = [&](std::size_t next) {
       return next < group ? number_at(fields, at + next) : 0;
     };
-    Path path = (folder_ / fields[at + 1]).lexically_normal(), alias = fields[at];
+    Path path = follow_links((folder_ / fields[at + 1]).lexically_normal());
+    Path alias = follow_links(fields[at]);
     // The copy of a run must leave the files of its first working folder alone.
     const bool may_stay = is_same_home || fields[at + 1].starts_with("../");
     if (std::error_code hidden;

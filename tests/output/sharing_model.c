@@ -1,5 +1,6 @@
 /* All ranks append to one file through MPI-IO, by the recipe of docs/output.md. In the first
-   attempt, the last rank is killed after the step that the argument names. */
+   attempt, the last rank is killed after the step that the argument names. With a second
+   argument each rank is a job, with a folder and a file of its own. */
 
 #include <landfall/mpi.h>
 #include <signal.h>
@@ -16,14 +17,23 @@ int main(int argc, char** argv) {
   lf_job* job = NULL;
   uint64_t step = 0;
   MPI_File file = MPI_FILE_NULL;
-  if (lf_join_mpi(MPI_COMM_WORLD, &job) || lf_restore(job, &step, NULL, 0, NULL) ||
-      MPI_File_open(MPI_COMM_WORLD, "floats", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL,
-                    &file) ||
+  MPI_Comm model = MPI_COMM_WORLD;
+  const char* path = "floats";
+  if (argc > 2) {
+    int part = 0;
+    MPI_Comm_rank(MPI_COMM_WORLD, &part);
+    model = MPI_COMM_SELF;
+    path = part == 0 ? "ocean" : "ice";
+    /* NOLINTNEXTLINE(concurrency-mt-unsafe) */
+    setenv("LANDFALL_CHECKPOINT_DIR", part == 0 ? "ocean.saved" : "ice.saved", 1);
+  }
+  if (lf_join_mpi(model, &job) || lf_restore(job, &step, NULL, 0, NULL) ||
+      MPI_File_open(model, path, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file) ||
       lf_before_checkpoint(job, sync_file, &file, NULL))
     return 1;
   const int rank = lf_rank(job);
-  if (rank == 0 ? lf_register_output_path(job, "floats", do_nothing, NULL, &file)
-                : lf_waive_output(job, "floats"))
+  if (rank == 0 ? lf_register_output_path(job, path, do_nothing, NULL, &file)
+                : lf_waive_output(job, path))
     return 1;
   MPI_Offset end = 0;
   MPI_File_get_size(file, &end);

@@ -100,6 +100,13 @@ class SharedFiles(ExitTest):
             self.assertEqual((self.folder / "floats").read_text(), records)
             (self.folder / "floats").unlink()
 
+    def test_jobs_of_one_launch_and_name_share_no_journal(self):
+        self.succeeds(self.launch("--nodes 2 --job sea --max-restarts 1", *ON_ONE_MACHINE,
+                                  BIN / "sharing_model", "0", "apart"))
+        for name in "ocean", "ice":
+            self.assertEqual((self.folder / name).read_text(),
+                             "".join(f"{step:3}   0\n" for step in range(1, 31)))
+
 
 if __name__ == "__main__":
     main()

@@ -892,6 +892,14 @@ class Copies(OutputTest):
         self.succeeds(self.model("restore", WITH_FOLDER))
         self.assertEqual([path.name for path in self.folder.glob("late*")], ["late.cut-1"])
 
+    def test_of_an_output_folder_may_leave_a_link(self):
+        self.fails(self.model("restore mkdir=a open=a:a/out register run_to=150 flush "
+                              "wait_for_disk kill", WITH_FOLDER))
+        (self.folder / "a").rename(self.folder / "large")
+        (self.folder / "a").symlink_to("large")
+        self.succeeds(self.model("restore age open=a:a/out register run_to=200", WITH_FOLDER))
+        self.assertEqual(self.read("large/out"), series(200))
+
     def test_without_notes_refuse_it_though_no_saved_file_is_left(self):
         self.lose("late", before="restore open=a:out register put=1 close")
         (self.folder / "out").unlink()

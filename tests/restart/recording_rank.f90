@@ -1,5 +1,6 @@
 ! Rank 0 writes to every kind of unit in each of 60 steps, with a checkpoint at every tenth. The
-! arguments say whether it registers `before` or `after` the restore, and the position of its OPENs.
+! arguments say whether it opens and registers `before`, `after` or `around` the restore, and the
+! position of its OPENs.
 ! After a step, each rank runs the script at-RANK-STEP-ATTEMPT if there is one.
 module recording_hooks
   use, intrinsic :: iso_fortran_env, only: int64
@@ -37,9 +38,11 @@ program recording_rank
   call lf_join(job)
   writes = lf_rank(job) == 0
   call run_script()
-  if (writes .and. order == "before") call open_all()
+  if (writes .and. order /= "after") call open_all()
+  if (writes .and. order == "before") call register_all()
   call lf_restore(job, step, [lf_array(total)])
   if (writes .and. order == "after") call open_all()
+  if (writes .and. order /= "before") call register_all()
   if (writes) call open_reused()
   do while (step < 60)
     step = step + 1
@@ -68,6 +71,9 @@ contains
     open (newunit=bare, file="bare", position=position, delim="none", carriagecontrol="none")
     open (hooked, file="hooked", position="append")
     close (other)
+  end subroutine
+
+  subroutine register_all()
     call lf_register_output(job, text)
     call lf_register_output(job, styled)
     call lf_register_output(job, bare)

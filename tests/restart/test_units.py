@@ -75,6 +75,9 @@ class Kills(Recording, LaunchTest):
     def test_appending_units_that_are_registered_before_it(self):
         self.check("before append", *self.FAULTS)
 
+    def test_units_that_are_opened_before_it_and_registered_after(self):
+        self.check("around append", self.FAULTS[0])
+
     def test_plain_units_that_are_registered_after_the_restore(self):
         self.check("after asis", *self.FAULTS)
 
