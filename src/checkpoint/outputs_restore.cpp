@@ -263,6 +263,8 @@ void Outputs::settle(const Path& path, File& file, Way way) {
   writers_.flush(id_of(before));
   const LastWriter last = last_writer(path);
   const FileTimes times = can_return_ ? require_heir(path, last, kin_) : read_own_clock(kin_);
+  // What it has gained since the restore may be from a rank that was replaced.
+  if (last.may_still_write()) file.is_checked = false;
   OutputFacts facts = examine(path, file, last);
   const struct statx found = look_up(path);
   // A file without a note may have been written even before joining.

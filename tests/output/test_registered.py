@@ -947,7 +947,15 @@ class Mounts(OutputTest):
                                          "--ranks-per-node 2"))
         self.assertEqual(self.read("shared"), "0\n1\n")
 
-    def test_or_else_no_checkpoint_passes(self):
+    def test_what_an_idle_file_gains_between_the_restore_and_its_registering_is_cut(self):
+        self.assertEqual(self.beside_mounts("open=a:idle register put=1 close save save "
+                                            "unfinished").finish(), STOPPED)
+        # As from a rank on the last machine, which still had it open.
+        self.succeeds(self.beside_mounts("open=fd:idle put=stale close open=a:idle register put=2",
+                                         self.CONTAINER))
+        self.assertEqual(self.read("idle"), "1\n2\n")
+
+    def test_a_shared_file_that_gets_it_later_lets_no_checkpoint_pass(self):
         opens = "open=uncut:shared barrier register@0 waive=shared@1 barrier"
         self.assertEqual(self.beside_mounts(f"{opens} close barrier save unfinished", "",
                                             "--ranks-per-node 2").finish(), STOPPED)
