@@ -16,6 +16,7 @@
 | Two components with one name were refused. | They shared a journal. | A job of some of the ranks has its folder in its identity. |
 | A folder that was moved, and left a link, ended the resume. | Saved paths were not resolved again. | They are. |
 | A woken rank's record stayed in a file that was idle at the checkpoint. | What such a file gained after the restore counted as the new attempt's. | Only if its last writer is dead. |
+| A colleague who went on with a run was told to put back a journal that never existed. | The first user's is not trusted. | Still refused, but with the cause and a true way on: a copy of the run. |
 | A restart dropped a colleague's records. | Each user has notes of their own. | The newcomer looks for the running job of the file's owner. |
 | A full working folder ended a job that writes elsewhere. | The journal is new there. | It does without, as in a read-only one. A full quota is not seen so. |
 

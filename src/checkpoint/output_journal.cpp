@@ -79,6 +79,11 @@ void OutputJournal::resume(bool has_checkpoint, bool is_same_home) {
     return adopt(key + std::to_string(kin_->self.rank));
   };
   if (!(is_there && adopt(saved.name)) && std::ranges::none_of(list_keys(), adopt_own)) {
+    if (saved.has_moves && !is_there && notes_beside(saved.folder / "").filename() != ".landfall") {
+      refuse_undo(
+          "they may be listed in another user's " + (saved.folder / ".landfall").native() +
+          ". Let that user go on, or go on in a copy of the run that you have made with `cp -r`");
+    }
     if (saved.has_moves && !is_there) refuse_undo(missing.native() + " is missing. Put it back");
     if (is_there || !is_same_home) place_.name = name_anew(*kin_);
     return;

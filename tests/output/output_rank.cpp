@@ -232,12 +232,14 @@ int main(int count, char** words) try {
       {"remove_output", [&](Text path) { job.remove_output(path); }},
       {"shift", [&](Text kept) { shift(job, std::stoi(kept)); }},
       {"die_in_sync", [&](Text number) { syncs_to_live = std::stoi(number); }},
-      {"try_register",
-       [&](Text) {
+      {"or_leave",
+       [&](Text action) {
          try {
-           file->declare(job);
+           actions.at(action)("");
          } catch (const landfall::Error& error) {
            std::fprintf(stderr, "error: %s\n", error.what());
+           job.leave();
+           std::_Exit(1);
          }
        }},
       {"barrier", [&](Text) { job.world().barrier(); }},

@@ -678,7 +678,8 @@ class Strangers(OutputTest):
         self.succeeds(self.model(steps, WITH_FOLDER))
         self.succeeds(self.model(steps, "--job lake --checkpoint-dir other"))
         # A program that leaves after the error has not taken the file over either.
-        self.fails(self.model("restore open=uncut:out try_register", WITH_FOLDER), "another run")
+        self.fails(self.model("restore open=uncut:out or_leave=register", WITH_FOLDER),
+                   "another run")
         self.fails(self.model(steps, WITH_FOLDER), "another run")
 
     def test_an_earlier_job_does_not_cut_what_the_next_one_has_appended(self):
@@ -715,7 +716,9 @@ class Strangers(OutputTest):
         steps = "open=a:out register restore run_to=150 touch=running await=refused run_to=200"
         running = self.model(steps, WITH_FOLDER)
         wait_for((self.folder / "running").exists, "the first job")
-        self.fails(self.model(steps, WITH_FOLDER), "in use")
+        second = self.model("open=a:out register or_leave=restore", WITH_FOLDER)
+        self.fails(second)
+        self.assertIn("in use", second.text)
         (self.folder / "refused").touch()
         self.succeeds(running)
         self.assertEqual(self.read(), series(200))
@@ -993,6 +996,17 @@ class OtherUsers(OutputTest):
             self.cannot_run("only root can give a folder away")
         self.gives(self.STEPS + " close rename_output=out:old kill#1", series(150), "old", 2)
         self.assertEqual(list((self.folder / ".landfall").iterdir()), [])
+
+    def test_their_run_goes_on_in_a_copy(self):
+        self.succeeds(self.model("restore touch=a rename_output=a:b save unfinished", WITH_FOLDER))
+        try:
+            os.chown(self.folder / ".landfall", os.geteuid() + 1, -1)
+        except OSError:
+            self.cannot_run("only root can give a folder away")
+        self.fails(self.model("restore", WITH_FOLDER), "another user's", "cp -r")
+        self.folder = shutil.copytree(self.folder, self.folder / "copy",
+                                      ignore=shutil.ignore_patterns("copy"))
+        self.succeeds(self.model("restore", WITH_FOLDER))
 
     def test_their_running_job_keeps_its_file(self):
         running = self.model("restore open=a:out register touch=running await=refused")
