@@ -8,6 +8,8 @@
 
 **Fix.** It asks whether the rank is in a job, as everywhere else.
 
+**The first fix was too wide.** It also failed the preload's job after `shmem_global_exit(0)`, and a failed job whose own bootstrap keeps that from the exit status, as the system tests' does. A `Job` that is destroyed without having left now says so, and its bootstrap decides as before.
+
 **Cost.** A complete run that forgets `lf_leave` now fails too, as the manual has always said.
 
 **Test.** `restart.exits.OwnBootstraps`.

@@ -111,6 +111,7 @@ Job::~Job() {
     session_->checkpoint_hooks.clear();  // A hook may own a buffer, and so the session.
     session_->outputs->clear();
     session_->registration->stop_requests.reset();
+    if (!session_->has_left()) session_->registration->failed();
     Session::Call(*session_, Session::Call::Finishing{}).release_port();
     if (session_->checkpoints) session_->checkpoints->end();
     // After a failure the engine stays a while, to pass on the verdict.

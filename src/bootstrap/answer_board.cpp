@@ -31,6 +31,7 @@ struct AnswerBoard::Header {
   std::atomic<bool> tells_to_end;
   std::atomic<bool> lacks_a_pe;
   std::atomic<bool> pes_finalize_mpi;
+  std::atomic<bool> asks_to_stop;
 
   std::atomic<bool> holds_errors;
   std::atomic<Duration> allows_errors_until;  ///< Zero if the launcher cannot be replaced.
@@ -69,6 +70,10 @@ void AnswerBoard::set_pes_finalize_mpi() { header_->pes_finalize_mpi = true; }
 bool AnswerBoard::tells_to_end() const { return header_->tells_to_end; }
 
 void AnswerBoard::tell_to_end() { header_->tells_to_end = true; }
+
+bool AnswerBoard::asks_to_stop() const { return header_->asks_to_stop; }
+
+void AnswerBoard::ask_to_stop() { header_->asks_to_stop = true; }
 
 void AnswerBoard::allow_errors(std::optional<Duration> until) {
   if (until) header_->allows_errors_until = *until;

@@ -38,6 +38,10 @@ class AnswerBoard {
   bool tells_to_end() const;
   void tell_to_end();
 
+  /// Whether the run has been asked to stop, as by SIGUSR1. A rank that gets that says so here too.
+  bool asks_to_stop() const;
+  void ask_to_stop();
+
   /// Ranks get their job's error only while the launcher knows that it has not been replaced. With
   /// nothing, it is finding out, and kills them if it has. `until` is a time_since_boot().
   void allow_errors(std::optional<Duration> until);

@@ -77,8 +77,8 @@ inline constexpr const char* kStoredRequest = "stored";
 /// Fields: kind, rank, job, sequence. Every rank has stored it, so earlier checkpoints may be
 /// overwritten.
 inline constexpr const char* kConfirmedRequest = "confirmed";
-/// Fields: kind, rank, the Job's name, step, an InputMark. A Job that has only some of the ranks
-/// has confirmed a checkpoint, which goes to the disk alone.
+/// Fields: kind, rank, the Job's name, step, an InputMark, a hash of its program. A Job that has
+/// only some of the ranks has confirmed a checkpoint, which goes to the disk alone.
 inline constexpr const char* kUnheldRequest = "unheld";
 /// Fields: kind, rank. That checkpoint is confirmed, and the rank stops until it is killed.
 inline constexpr const char* kMovingRequest = "moving";

@@ -31,6 +31,8 @@ inline constexpr const char* kExitsWellRequest = "exits well";
 inline constexpr const char* kHasFinishedRequest = "has finished";
 /// Fields: kind, rank, the error that has ended a Job with a Bootstrap of the program's own.
 inline constexpr const char* kOwnReportRequest = "own report";
+/// Fields: kind, rank. It has destroyed a Job that had failed, and so could not leave.
+inline constexpr const char* kFailedJobRequest = "failed job";
 /// Fields: kind, rank. It is at the end of MPI_Finalize. landfall-pmi sends this too.
 inline constexpr const char* kMpiFinalizeRequest = "mpi finalize";
 /// Fields: kind, rank. As in detail::promise_own_ending.

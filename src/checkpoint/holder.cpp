@@ -163,7 +163,8 @@ void Holder::store(const AttemptProgress& progress, const Offer& checkpoint) con
 
 void Holder::confirm(const AttemptProgress& progress, std::uint64_t step) const {
   if (holds_) return tell(kConfirmedRequest, fields_of(registration_.id, progress.sequence));
-  tell(kUnheldRequest, fields_of(registration_.name, step, progress.input[0], progress.input[1]));
+  tell(kUnheldRequest, fields_of(registration_.name, step, progress.input[0], progress.input[1],
+                                 registration_.first_program));
 }
 
 void Holder::stop_to_move() const {

@@ -11,6 +11,7 @@
 
 #include "base/build_identity.hpp"
 #include "base/hash.hpp"
+#include "settings/settings.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -67,11 +68,19 @@ bool is_of_the_system(const std::string& path) {
 }
 
 std::uint64_t hash_script(std::string_view command) {
-  for (const std::string_view word : split(command, '\0')) {
-    std::error_code ignored;
-    if (!word.ends_with(".py") || !fs::is_regular_file(word, ignored)) continue;
-    std::ifstream file{fs::path(word)};
-    return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
+  const auto words = split(command, '\0');
+  if (words.empty()) return 0;
+  bool is_script = fs::path(words.front()).filename().native().starts_with("python");
+  // The program may have changed its folder since it read the script.
+  const fs::path first_folder = environment_value("PWD").value_or(".");
+  for (const std::string_view word : std::span(words).subspan(1)) {
+    is_script &= word != "-c" && word != "-m";  // What follows may be its output.
+    for (const fs::path& path : {first_folder / word, fs::path(word)}) {
+      std::error_code ignored;
+      if (!(is_script || word.ends_with(".py")) || !fs::is_regular_file(path, ignored)) continue;
+      std::ifstream file(path);
+      return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));
+    }
   }
   return 0;
 }

@@ -59,6 +59,7 @@ Registration::Registration(const Bootstrap& bootstrap)
     return;
   }
   has_all_ranks = bootstrap.size() == ranks;
+  last_words = pack_request(kFailedJobRequest, {});
   tell(kJobFormsRequest);
 }
 
@@ -86,6 +87,10 @@ void Registration::joined(const Shares& sums) {
 }
 
 void Registration::left() const { tell(kJobLeftRequest, {job()}); }
+
+void Registration::failed() const noexcept {
+  if (has_launcher()) send_patiently(socket, last_words, -1);
+}
 
 void Registration::note_shortage(int lacking_rank) const {
   if (can_restart && has_all_ranks) tell(kShortageRequest, fields_of(lacking_rank));

@@ -23,6 +23,8 @@ struct Registration {
   Shares shares() const;
   void joined(const Shares& sums);
   void left() const;
+  /// The Job is destroyed without having left.
+  void failed() const noexcept;
   /// All ranks may now give up at once, and the launcher could not tell whose machine is at fault.
   void note_shortage(int lacking_rank) const;
   /// -1 if the job cannot restart. Throws if it can, but the launcher is out of reach.
@@ -38,6 +40,7 @@ struct Registration {
   void tell(const char* kind, Fields arguments = {}) const;
 
   int socket = -1;
+  std::string last_words;        ///< The request of failed(), which may find the heap full.
   std::optional<Error> trouble;  ///< Why there is no socket, though there is a launcher.
   bool can_restart = false;
   /// The launcher's number for this rank, and how many it has, if there is a socket.

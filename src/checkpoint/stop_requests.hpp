@@ -6,7 +6,8 @@
 namespace landfall {
 
 /// Whether this process should save its state and leave. While any exists, SIGTERM, SIGHUP and
-/// SIGUSR1 only ask for that, and then run the program's own handler.
+/// SIGUSR1 only ask for that, and then run the program's own handler. They may end the reader of
+/// its log, so from then on a closed pipe does not end it either.
 class StopRequests {
  public:
   using Seconds = std::chrono::duration<double>;
@@ -16,7 +17,8 @@ class StopRequests {
   StopRequests& operator=(const StopRequests&) = delete;
   ~StopRequests();
 
-  /// After a signal, or if the next call might leave less than `reserve` of Slurm's allocation.
+  /// After a signal, also one for the launcher in an earlier attempt, or if the next call might
+  /// leave less than `reserve` of Slurm's allocation.
   bool is_due(Seconds reserve);
 
  private:

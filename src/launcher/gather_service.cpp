@@ -14,6 +14,7 @@
 #include "bootstrap/packet.hpp"
 #include "launcher/descriptors.hpp"
 #include "launcher/pmi/requests.hpp"
+#include "launcher/process_table.hpp"
 #include "settings/units.hpp"
 
 namespace landfall {
@@ -132,7 +133,9 @@ bool GatherService::follow_job(int rank, const Fields& request, pid_t sender) {
 }
 
 void GatherService::note_process(int rank, pid_t process) {
-  if (std::exchange(joined_[rank], process) != process) outcome_.note_next_program(rank);
+  if (std::exchange(joined_[rank], process) == process) return;
+  outcome_.note_next_program(rank);
+  remember_if_hidden(process);
 }
 
 bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
@@ -155,6 +158,8 @@ bool GatherService::follow_ending(int rank, const Fields& request, pid_t sender,
     outcome_.programs().note_success(sender);
   } else if (is_message(request, kOwnReportRequest, 2)) {
     outcome_.note_own_report(rank, request[2]);
+  } else if (is_message(request, kFailedJobRequest, 1)) {
+    outcome_.note_failed_job(rank);
   } else if (is_message(request, kEndsItselfRequest, 1)) {
     outcome_.note_own_ending(rank);
   } else if (is_message(request, kHasFinishedRequest, 1)) {

@@ -143,6 +143,10 @@ std::string signal_name(int number) {
   return name != nullptr ? fmt::format("SIG{}", name) : fmt::format("signal {}", number);
 }
 
+int status_for_shell(int wait_status) {
+  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 128 + WTERMSIG(wait_status);
+}
+
 std::string describe_wait_status(int status) {
   return WIFEXITED(status) ? fmt::format("exited with status {}", WEXITSTATUS(status))
                            : "was killed by " + signal_name(WTERMSIG(status));

@@ -46,5 +46,7 @@ int run_in_keeper(const std::function<int(KeeperSignals&)>& work);
 std::string signal_name(int number);
 /// "exited with status 3" or "was killed by SIGKILL"
 std::string describe_wait_status(int status);
+/// A shell reports a signal as an exit status.
+int status_for_shell(int wait_status);
 
 }  // namespace landfall

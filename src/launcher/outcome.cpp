@@ -1,10 +1,10 @@
 #include "launcher/outcome.hpp"
 
 #include <fmt/format.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 
 #include "base/format.hpp"
 #include "launcher/keeper.hpp"
@@ -117,9 +117,9 @@ bool Outcome::is_in_mpi_beside_jobs(int rank) const {
 void Outcome::note_exit(int rank, int status) {
   const auto [joins, leaves] = tally(rank, Witness::bootstrap);
   // A PE's global exit ends the job of its preload too.
-  const bool has_not_left = end_themselves_.contains(rank) ? joins > leaves : is_in_a_job(rank);
-  // A shell reports a signal as an exit status.
-  const int code = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalStatus + WTERMSIG(status);
+  const bool has_not_left =
+      joins > leaves || (count_jobs(rank) > failed_jobs_[rank] && !end_themselves_.contains(rank));
+  const int code = status_for_shell(status);
   const bool is_bad = status != 0 || has_not_left || is_in_mpi(rank);
   if (!failed() && is_bad) blame(layout_.node_of(rank));
   if (is_bad && !have_reported_.contains(rank)) {

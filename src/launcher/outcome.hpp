@@ -55,6 +55,8 @@ class Outcome {
   void note_own_report(int rank, const std::string& message) {
     own_reports_.try_emplace(rank, message);
   }
+  /// The rank has destroyed a Job that had failed. Its Bootstrap says whether that counts.
+  void note_failed_job(int rank) { ++failed_jobs_[rank]; }
   /// A rank's error was that some node went unheard.
   void note_unheard_node() { has_unheard_node_ = true; }
   /// A rank's error was that some rank aborted the job.
@@ -171,6 +173,7 @@ class Outcome {
   Shortage shortage_;
   std::set<int> have_reported_;
   std::map<int, std::string> own_reports_;  ///< By rank.
+  std::map<int, int> failed_jobs_;          ///< By rank.
   bool has_given_up_ = false;  ///< A rank exited or aborted before it knew of a failure.
   bool was_given_up_ = false;
   std::set<int> ended_alone_;  ///< Nodes where a rank surely knew of none when it ended.

@@ -1,6 +1,7 @@
 #include "launcher/process_table.hpp"
 
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,11 +15,14 @@
 #include "base/clock.hpp"
 #include "base/format.hpp"
 #include "base/log.hpp"
+#include "base/waiting.hpp"
+#include "shm/handover.hpp"
 
 namespace landfall {
 namespace {
 
 std::set<pid_t> abandoned;
+std::map<pid_t, Fd> hidden;  // With their pidfds.
 
 }  // namespace
 
@@ -55,6 +59,35 @@ bool any_stopped(const std::vector<Process>& processes) {
   return std::ranges::any_of(processes, &Process::stopped);
 }
 
+bool is_unprepared_for(pid_t pid, int signal) {
+  const std::filesystem::path process = fmt::format("/proc/{}", pid);
+  const auto is_in_sigwait = [](const std::filesystem::path& thread) {
+    long call = -1;
+    return std::ifstream(thread / "syscall") >> call && call == SYS_rt_sigtimedwait;
+  };
+  const auto is_in_a_mask = [&] {
+    std::map<std::string, std::uint64_t> masks;
+    std::ifstream status(process / "status");
+    for (std::string word; status >> word;) {
+      if (word == "SigCgt:" || word == "SigBlk:") status >> std::hex >> masks[word];
+    }
+    const auto has = [&](const char* mask, int each) {
+      return (masks[mask] >> (each - 1) & 1) != 0;
+    };
+    if (has("SigCgt:", signal)) return true;
+    // A process that starts another, or a thread, blocks all signals for a moment.
+    if (!has("SigBlk:", SIGSEGV)) return has("SigBlk:", signal);
+    std::error_code error;
+    for (std::filesystem::directory_iterator thread(process / "task", error), end;
+         !error && thread != end; thread.increment(error)) {
+      if (is_in_sigwait(thread->path())) return true;
+    }
+    return false;
+  };
+  // That call unblocks its signals while it waits, and may end between two looks.
+  return !is_in_a_mask() && !is_in_sigwait(process) && !is_in_a_mask();
+}
+
 bool is_filter(const Process& process) {
   const auto pipe_of = [](pid_t pid) -> ino_t {
     struct stat status {};
@@ -80,6 +113,12 @@ ProcessTable::ProcessTable() {
     if (!process) continue;
     by_pid_.emplace(pid, *process);
     by_parent_.emplace(process->parent, *process);
+  }
+  std::erase_if(hidden, [](const auto& each) { return wait_readable(each.second, Time()); });
+  for (const auto& [pid, pidfd] : hidden) {
+    const Process process{pid, false, "a hidden process", ::getpid()};
+    if (!abandoned.contains(pid) && by_pid_.emplace(pid, process).second)
+      by_parent_.emplace(process.parent, process);
   }
 }
 
@@ -117,6 +156,11 @@ std::uint64_t count_context_switches(pid_t pid) {
     }
   }
   return sum;
+}
+
+void remember_if_hidden(pid_t pid) {
+  if (find_process(pid)) return;
+  if (Fd pidfd = pidfd_of(pid)) hidden[pid] = std::move(pidfd);
 }
 
 void abandon(pid_t pid) {

@@ -27,6 +27,8 @@ struct Process {
 std::optional<Process> find_process(pid_t pid);
 bool is_stopped(pid_t pid);
 bool any_stopped(const std::vector<Process>& processes);
+/// Whether it neither handles that signal, nor holds it back to wait for it.
+bool is_unprepared_for(pid_t pid, int signal);
 /// Their names in /proc, if they begin with `kind`. `access` is S_IRUSR or S_IWUSR.
 std::set<std::string> list_open_files(pid_t pid, std::string_view kind, mode_t access);
 /// Whether `reader` has the reading end of a pipe that `writer` writes.
@@ -54,6 +56,10 @@ class ProcessTable {
 
 /// How often the threads of a process have left a core, or 0 if the kernel does not say.
 std::uint64_t count_context_switches(pid_t pid);
+
+/// With `hidepid`, /proc does not show a program that its user may not read. If that is so for this
+/// descendant, every later ProcessTable has it as a child of the caller.
+void remember_if_hidden(pid_t pid);
 
 /// Says that a killed process has not died, and waits for it no more. It cannot run again.
 void abandon(pid_t pid);

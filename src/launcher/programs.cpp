@@ -76,7 +76,8 @@ bool Programs::has_mpi_program_failed(int rank) const {
 }
 
 bool Programs::has_a_job_stopped() const {
-  return std::ranges::any_of(ends_, [](const auto& each) { return each.second.has_stopped; });
+  return has_a_script_stopped_ ||
+         std::ranges::any_of(ends_, [](const auto& each) { return each.second.has_stopped; });
 }
 
 std::optional<int> Programs::find_hidden_failure() const {

@@ -21,6 +21,8 @@ class Programs {
   void note_end(pid_t pid, int rank, const JobFolder& job, std::uint64_t id, bool has_stopped);
   /// It has said so at the end of exit(0), or the launcher has reaped it with that status.
   void note_success(pid_t pid);
+  /// A request to stop has ended a script, so the run is unfinished even if its program finishes.
+  void note_stopped_script() { has_a_script_stopped_ = true; }
   /// Takes in how those have ended that the launcher does not reap.
   void look();
   /// The process that has called MPI_Init as `rank`, and may never form a Job.
@@ -45,6 +47,7 @@ class Programs {
 
   std::map<std::pair<JobFolder, int>, End> ends_;  ///< By job and rank.
   std::set<pid_t> have_succeeded_;
+  bool has_a_script_stopped_ = false;
   std::map<pid_t, Fd> watched_;
   std::map<int, Fd> mpi_programs_;  ///< By rank.
 };

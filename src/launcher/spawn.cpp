@@ -132,7 +132,8 @@ void Spawner::become_rank(int rank, const Inheritance& inheritance, char* const*
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
   // That fails for a script, whose interpreter needs the name.
-  if (!is_at(first_build_, program_)) ::fexecve(first_build_.get(), arguments, environment);
+  if (inheritance.keeps_build && !is_at(first_build_, program_))
+    ::fexecve(first_build_.get(), arguments, environment);
   ::execvpe(program_.c_str(), arguments, environment);
 }
 

@@ -27,6 +27,7 @@ struct Inheritance {
   int input = STDIN_FILENO;     ///< For rank 0.
   const PmiService* pmi = nullptr;
   std::uint32_t retry = 0;
+  bool keeps_build = false;  ///< The ranks run the file that had the command's name at the start.
 };
 
 struct Spawned {

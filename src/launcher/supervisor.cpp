@@ -220,6 +220,7 @@ void Supervisor::start_ranks(const std::string& route, const std::string& tag) {
     Inheritance inheritance{gather_.ranks_socket(), gather_.board_fd(), route, {}, input_};
     if (checkpoints_ != nullptr) inheritance.restarts = checkpoints_->restarts();
     inheritance.retry = retry_;
+    inheritance.keeps_build = keeps_build_;
     inheritance.pmi =
         &pmi_.emplace(launch_, tag, LauncherLink{inheritance.socket, inheritance.board},
                       spawner_.mpi_files(), sockets_);
@@ -272,6 +273,7 @@ void Supervisor::fail_to_start(const Error& error) {
 void Supervisor::handle_signal(const ReceivedSignal& signal, Time now) {
   excuse_own_pause(now);  // Before a grace begins that it would lengthen.
   if (signal.number == SIGCHLD) return;
+  if (signal.number == SIGUSR1) gather_.board().ask_to_stop();
   if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return pass_on(signal);
 
   // First, so that no Job that leaves for the signal counts as finished.
@@ -298,6 +300,8 @@ void Supervisor::pass_on(const ReceivedSignal& signal) const {
     const pid_t target = table.is_in_family(::getpid(), joined) ? joined : pid;
     // A wrapper such as `timeout` or `setsid` takes the program out of the group.
     if (signal.group_has_it && ::getpgid(target) == spawner_.group()) continue;
+    // It would kill a rank that has yet to ask, or never does. The board tells those that do.
+    if (signal.number == SIGUSR1 && is_unprepared_for(target, SIGUSR1)) continue;
     ::kill(target, signal.number);
   }
 }
@@ -323,20 +327,27 @@ void Supervisor::reap(Time now) {
     // What the rank reported before it exited is the earlier cause.
     gather_.advance(now);
     const Rank& rank = ended.mapped();
+    const bool has_orphan = follow_orphan(rank);
+    // A signal for all processes ends a script, while its program stops in good order.
+    if (has_orphan && status_for_shell(status) == 128 + SIGUSR1) {
+      gather_.board().ask_to_stop();
+      outcome_.programs().note_stopped_script();
+      continue;
+    }
     if (!rank.told_to_end && status == 0) outcome_.programs().note_success(pid);
     if (!rank.told_to_end) outcome_.note_exit(rank.number, status);
     gather_.close(outcome_.describe_exit(rank.number, status), launch_.layout.node_of(rank.number));
-    follow_orphan(rank);
   }
 }
 
-void Supervisor::follow_orphan(const Rank& rank) {
+bool Supervisor::follow_orphan(const Rank& rank) {
   const pid_t joined = gather_.joined_process(rank.number);
-  if (joined == 0 || ::kill(joined, 0) < 0) return;
+  if (joined == 0 || ::kill(joined, 0) < 0) return false;
   const ProcessTable table;
   for (const Process& child : table.children(::getpid())) {
-    if (table.is_in_family(child.pid, joined)) running_.emplace(child.pid, rank);
+    if (table.is_in_family(child.pid, joined)) return running_.emplace(child.pid, rank).second;
   }
+  return false;
 }
 
 }  // namespace landfall

@@ -37,6 +37,8 @@ class Supervisor {
   void set_input(int fd) { input_ = fd; }
   /// A number of its own for an attempt that uses no restart. Before the first advance().
   void set_retry(std::uint32_t number) { retry_ = number; }
+  /// As in Inheritance. Before the first advance().
+  void keep_build() { keeps_build_ = true; }
   /// For a failure that the ranks may not learn of otherwise, while they wait to join.
   void fail(const std::string& cause);
   /// Ends sooner the ranks that cannot handle an error. The others keep their grace, in which they
@@ -90,8 +92,9 @@ class Supervisor {
   void fail_to_start(const Error& error);
   void pass_on(const ReceivedSignal& signal) const;
   void reap(Time now);
-  /// A program that has outlived its wrapper is still the rank, and keeps its grace.
-  void follow_orphan(const Rank& rank);
+  /// A program that has outlived its wrapper is still the rank, and keeps its grace. Returns
+  /// whether there is one.
+  bool follow_orphan(const Rank& rank);
   bool is_held(pid_t pid, Rank& rank, const ProcessTable& table) const;
   bool is_unwatched(const Rank& rank) const;
   void look_for_stopped_mpi(Time now);
@@ -126,6 +129,7 @@ class Supervisor {
   bool has_stopped_ = false;               ///< A job has, here or on another machine.
   std::uint32_t retry_ = 0;
   int input_ = STDIN_FILENO;
+  bool keeps_build_ = false;
   bool started_ = false;
   bool failure_announced_ = false;
   bool hung_up_ = false;

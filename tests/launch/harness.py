@@ -6,6 +6,7 @@ import errno
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -195,6 +196,18 @@ class LaunchTest(unittest.TestCase):
         meeting = f"--node-rank {node} --rendezvous 127.0.0.1:{self.port}"
         return self.launch(f"{options} {meeting}", *command, env={"LANDFALL_TOKEN": token},
                            **keywords)
+
+    def launch_unreadable(self, program, options, script, proc_options="rw"):
+        """Runs `script` with a copy of the program as ./model, which it may only execute."""
+        if os.geteuid() != 0:
+            self.cannot_run("only root can give a file away")
+        model = shutil.copy(program, self.folder / "model")
+        os.chown(model, 65534, 65534)
+        os.chmod(model, 0o711)
+        return self.start("unshare", "--mount", "--pid", "--fork", "sh", "-ec",
+                          f'mount -t proc -o {proc_options} proc /proc; "$@"', "sh",
+                          "setpriv", "--bounding-set=-all", "--inh-caps=-all",
+                          LANDFALL, "run", *options.split(), "--", "sh", "-c", script)
 
     def kill_launcher(self, started):
         """Kills it alone, and waits until all that it had started has ended by itself."""

@@ -131,6 +131,12 @@ class Lists(HostsTest):
 
 
 class Starts(HostsTest):
+    def test_pass_on_the_end_of_an_allocation(self):
+        self.set_carrier("unset SLURM_JOB_END_TIME")
+        job = self.on_hosts("--hosts a", "printenv", "SLURM_JOB_END_TIME",
+                            env={"SLURM_JOB_END_TIME": "12345"})
+        self.assertIn("12345", self.succeeds(job))
+
     def test_pass_on_options_arguments_variables_and_the_folder(self):
         self.set_carrier("printf 'Welcome!\\nno end of line'")
         script = 'echo "$PWD|$1|$2|$MINE|$LANDFALL_HEAP|$SSH_TTY|$LANDFALL_TOKEN"'

@@ -22,6 +22,16 @@ sys.exit(os.environ["LANDFALL_RESTARTS"] == "0")
 """
 
 
+class HiddenPrograms(LaunchTest):
+    def test_are_gone_before_the_next_attempt(self):
+        job = self.launch_unreadable(
+            BIN / "saving_rank", "--nodes 2 --max-restarts 1 --grace 1s",
+            "own=pid.$LANDFALL_RANK; [ -e $own ] && kill -0 $(cat $own) && echo beside; "
+            "./model save=1 sleep=600@0#0 raise=9@1#0 & echo $! > $own; wait $!",
+            "hidepid=2,gid=65533")
+        self.assertNotIn("beside", self.succeeds(job))
+
+
 class SharedPlaces(LaunchTest):
     def setUp(self):
         super().setUp()

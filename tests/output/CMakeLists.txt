@@ -68,7 +68,7 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   target_link_libraries(suspended_model PRIVATE landfall PkgConfig::LATE_MPICH)
   add_executable(sharing_model sharing_model.c)
   target_link_libraries(sharing_model PRIVATE landfall PkgConfig::LATE_MPICH)
-  add_restart_tests(mpi_endings LateFinalize AfterAJob OwnJobs LostHosts)
+  add_restart_tests(mpi_endings LateFinalize AfterAJob OwnJobs LostHosts UnreadablePrograms)
   add_restart_tests(mpi_members Members Suspensions SharedFiles)
   add_executable(served_model served_model.c)
   target_link_libraries(served_model PRIVATE landfall PkgConfig::LATE_MPICH)
@@ -80,6 +80,7 @@ if(LATE_MPICH_FOUND AND TARGET landfall_mpi)
   endforeach()
   set_tests_properties(restart.mpi_endings.LateFinalize restart.mpi_endings.LostHosts
                        restart.mpi_endings.AfterAJob restart.mpi_endings.OwnJobs
+                       restart.mpi_endings.UnreadablePrograms
                        restart.mpi_members.Members restart.mpi_members.Suspensions restart.mpi_members.SharedFiles
                        PROPERTIES LABELS no-sanitizer PROCESSORS 2)
   set_property(TEST restart.mpi_endings.LateFinalize restart.mpi_endings.OwnJobs APPEND PROPERTY ENVIRONMENT

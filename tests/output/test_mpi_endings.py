@@ -54,6 +54,15 @@ class AfterAJob(LaunchTest):
         self.assertNotIn("has returned", self.give_up("--checkpoint-dir saved"))
 
 
+class UnreadablePrograms(LaunchTest):
+    def test_are_watched_within_their_scripts(self):
+        job = self.launch_unreadable(MODEL, "--nodes 2 --max-restarts 1",
+                                     "UCX_TLS=self,sysv ./model wait; exit")
+        job.await_text("ready", 2)
+        os.kill(self.processes("model", rank=1)[0], signal.SIGSTOP)
+        self.assertIn("uses MPI, and has been stopped", self.succeeds(job))
+
+
 class OwnJobs(LaunchTest):
     def terminated(self, when):
         job = self.launch("--nodes 2", *ON_ONE_MACHINE, "LD_PRELOAD=" + os.environ["MPI_PRELOAD"],

@@ -256,7 +256,7 @@ set_tests_properties(restart.pace.Moves restart.pace.FailedMoves PROPERTIES LABE
 add_restart_tests(followers Lines Losses StandIns Racks Pairs Outages Endings Twins Proxies)
 add_restart_tests(data_network Cables Switches LongOutages DeadFromTheStart SmallDatagrams Plans
                   Pairs ClosedPorts OutagesBehindClosedPorts LateFirewalls FixedPorts
-                  LostCards TrialsAcrossPairs PartedLaunchers DeadNetworks)
+                  LostCards NarrowPaths TrialsAcrossPairs PartedLaunchers DeadNetworks)
 add_restart_tests(machines Interrupts)
 add_restart_tests(forms Types)
 add_executable(grid_rank grid_rank.cpp)
@@ -269,8 +269,9 @@ if(LANDFALL_FORTRAN)
   target_compile_options(named_fortran_rank PRIVATE ${LANDFALL_STRICT_FORTRAN})
 endif()
 add_restart_tests(named_arrays ${languages})
-add_restart_tests(sizes Losses Cuts Hosts Brinewave Shutdowns Spares Refusals Campaign Returns TooFew)
-add_restart_tests(long_runs Progress Stops)
+add_restart_tests(sizes Losses Cuts Hosts Brinewave Shutdowns Spares Refusals Campaign Returns TooFew Stops DeadLinks
+                  PowerFailures Ensembles)
+add_restart_tests(long_runs Progress Stops StopRequests)
 add_restart_tests(named_arrays OtherRanks OtherBoxes Refusals Output LongTables)
 if(LANDFALL_FORTRAN)
   add_restart_tests(forms Shapes)

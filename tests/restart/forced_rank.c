@@ -16,7 +16,10 @@ int main(void) {
   int field = 0;
   uint64_t step = 0;
   const lf_named_array state = {.name = "field", .array = {.data = &field, .bytes = sizeof field}};
-  if (lf_join(&job) != LF_OK || lf_restore_named(job, &step, &state, 1, NULL) != LF_OK) return 1;
+  if (lf_join(&job) != LF_OK || lf_restore_named(job, &step, &state, 1, NULL) != LF_OK) {
+    fprintf(stderr, "%s\n", lf_last_error()->message);
+    return 1;
+  }
   field += 10 * FORCING + forcing_of_library();
   if (lf_checkpoint_named(job, step + 1, &state, 1) != LF_OK) return 1;
   fprintf(stderr, "field %d on %d nodes\n", field, lf_nodes(job));

@@ -5,6 +5,8 @@
 // Each step is ACTION[=VALUE][@RANK][#RESTARTS]: only that rank, or only that attempt, takes it.
 
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -201,6 +203,17 @@ std::string split_off(std::string& step, char mark) {
   return std::exchange(step, step.substr(0, at)).substr(at + 1);
 }
 
+void end_a_child() {
+  const pid_t child = ::fork();
+  if (child == 0) {
+    std::raise(SIGTERM);
+    std::_Exit(0);
+  }
+  int status = 0;
+  ::waitpid(child, &status, 0);
+  fmt::print("its child has {}\n", WIFSIGNALED(status) ? "died" : "gone on");
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -235,11 +248,21 @@ int main(int argc, char** argv) try {
         std::signal(SIGUSR1, [](int) { std::ignore = ::write(1, "handled\n", 8); });
       if (step == "ask")
         state->say(job.should_stop(std::chrono::seconds(std::stoi(value))) ? "stops" : "goes on");
+      if (step == "say") state->say(value);
+      if (step == "end_a_child") end_a_child();
       if (step == "run") {
         state->say("running");
         std::uint64_t done = 1;
         for (; !job.should_stop(); ++done) ::usleep(1000);
         state->save(done);
+      }
+      if (step == "run_aloud") {
+        while (!job.should_stop()) ::usleep(1000);
+        pollfd log{STDOUT_FILENO, 0, 0};
+        if (std::filesystem::is_fifo("/proc/self/fd/1"))
+          ::poll(&log, 1, -1);  // Until it is unread.
+        std::puts("stops");
+        state->save(1, false);
       }
       if (step == "write") output << value << '\n' << std::flush;
       if (step == "open") {

@@ -134,6 +134,19 @@ class SmallDatagrams(DataNetworkTest):
         self.cost_one_restart(1000)
 
 
+class NarrowPaths(DataNetworkTest):
+    NODES, SPARES = 2, 0
+
+    def test_that_no_spare_avoids_use_no_restart(self):
+        self.boot_all("--max-restarts 1", "save=1#0", "say=ready", "await_error#0",
+                      "resize=100000", "save=2")
+        self.await_text("ready", self.NODES)
+        with self.firewall([0], 1, "meta l4proto udp ip length > 600 drop"):
+            self.kill_a_rank(0)
+            self.await_text("trying again from step 1")
+        self.all_succeed()
+
+
 class Plans(SecondNetworkTest):
     def uses_no_restart(self, one, other, victim):
         """The two launchers lose each other, and the third plans before they can tell it."""

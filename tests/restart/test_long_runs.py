@@ -1,5 +1,6 @@
 """Restarts count anew after progress, and a program can ask whether to stop."""
 
+import os
 import re
 import signal
 import time
@@ -25,6 +26,11 @@ class Progress(LaunchTest):
                 for node in range(3)]
         for job in jobs:
             self.assertIn("restored 3 whole", self.succeeds(job))
+
+    def test_may_begin_below_zero(self):
+        labels = [2 ** 64 - 2, 2 ** 64 - 1, 0, 1]
+        job = self.launch("--nodes 2 --max-restarts 1", GRID, *self.steps(labels))
+        self.assertIn("restart 2 of 2 from step -1:", self.succeeds(job))
 
     def test_is_no_step_that_was_reached_before(self):
         job = self.launch("--nodes 2 --max-restarts 2", GRID, *self.steps("5455"))
@@ -68,6 +74,52 @@ class Stops(LaunchTest):
         step = re.search(r"saved (\d+)", job.text)[1]
         text = self.succeeds(self.launch(options, GRID, "restore"))
         self.assertIn(f"restored {step} whole", text)
+
+
+class StopRequests(LaunchTest):
+    def stop(self, options, *command, to_group=False):
+        job = self.launch(f"--nodes 2 {options}", *command)
+        job.await_text("ready", 2)
+        (os.killpg if to_group else os.kill)(job.process.pid, signal.SIGUSR1)
+        self.assertEqual(job.finish(), STOPPED, job.text)
+        return job.text
+
+    def test_wait_for_ranks_that_have_yet_to_ask(self):
+        """The signal that follows shows that the launcher has had the first."""
+        job = self.launch("--nodes 2", "sh", "-c", "trap 'go=1' USR2; echo ready; "
+                          f"until [ $go ]; do sleep 0.02; done; exec {GRID} ask=0")
+        job.await_text("ready", 2)
+        for number in (signal.SIGUSR1, signal.SIGUSR2):
+            job.process.send_signal(number)
+        self.assertEqual(job.finish(), STOPPED, job.text)
+
+    def test_outlast_a_restart(self):
+        text = self.stop("--max-restarts 1", GRID, "ask=0", "say=ready#0", "run#0", "die@1#0",
+                         "barrier", "run")
+        self.assertIn("restart 1 of 1", text)
+
+    def test_also_those_of_one_rank_on_a_machine_that_is_then_lost(self):
+        steps = (f"ask=0#0 raise={int(signal.SIGUSR1)}@1#0 ask=0#0 save=1#0 await_file=never#0 "
+                 "restore run").split()
+        jobs = [self.launch_node(node, "--nodes 2 --spare-nodes 1 --max-restarts 1", GRID, *steps)
+                for node in range(3)]
+        jobs[1].await_text("saved 1")
+        jobs[1].process.terminate()
+        jobs.pop(1).finish()
+        for job in jobs:
+            self.assertEqual(job.finish(), STOPPED, job.text)
+
+    def test_for_all_processes_may_end_a_script(self):
+        self.stop("", "sh", "-c", f"{GRID} ask=0 say=ready run; exit", to_group=True)
+
+    def test_and_the_reader_of_the_log(self):
+        self.stop("--checkpoint-dir saved", "sh", "-c",
+                  f"{GRID} ask=0 say=ready run_aloud | cat", to_group=True)
+        self.assertRegex(self.succeeds(self.launch("--nodes 2 --checkpoint-dir saved", GRID,
+                                                   "restore")), r"restored \d+ whole")
+
+    def test_are_none_in_a_forked_child(self):
+        self.assertIn("has died", self.succeeds(self.launch("", GRID, "ask=0", "end_a_child")))
 
 
 if __name__ == "__main__":

@@ -26,7 +26,8 @@ class Rebuilds(LaunchTest):
         job = self.launch("--nodes 2 --max-restarts 2", *command)
         job.await_text("field 11", 2)
         change()
-        os.kill(self.processes("model", rank=1)[0], signal.SIGKILL)
+        rank, = self.processes("model", rank=1) + self.processes("python3", rank=1)
+        os.kill(rank, signal.SIGKILL)
         return job
 
     def is_refused(self, job):
@@ -36,6 +37,15 @@ class Rebuilds(LaunchTest):
     def test_the_launchers_own_command_stays_as_it_was(self):
         job = self.restart_after(lambda: self.build("forced_rank_2", "model"), "./model")
         self.assertEqual(self.succeeds(job).count("field 22"), 2, job.text)
+
+    def test_before_any_checkpoint_all_begin_with_the_new_one(self):
+        self.build("saving_rank", "model")
+        job = self.launch("--nodes 2 --max-restarts 1", "./model", "say=ready", "await_error#0",
+                          "ask=0#1")
+        job.await_text("ready", 2)
+        self.build("grid_rank", "model")
+        os.kill(self.processes("model", rank=1)[0], signal.SIGKILL)
+        self.assertEqual(self.succeeds(job).count("goes on"), 2, job.text)
 
     def test_a_scripts_program_is_refused(self):
         self.is_refused(self.restart_after(lambda: self.build("forced_rank_2", "model"),
@@ -49,6 +59,15 @@ class Rebuilds(LaunchTest):
         script = self.folder / "model.py"
         script.write_text("1")
         self.is_refused(self.restart_after(lambda: script.write_text("2"), "./model", "model.py"))
+
+    def test_also_one_of_any_name_that_has_left_its_folder(self):
+        script = self.folder / "forecast"
+        script.write_text("1")
+        (self.folder / "elsewhere").mkdir()
+        (self.folder / "elsewhere/python3").symlink_to("../model")
+        self.is_refused(self.restart_after(
+            lambda: script.write_text("2"), "env", "-C", "elsewhere", f"PWD={self.folder}",
+            "./python3", "forecast"))
 
     def test_but_no_copy_of_the_same_build(self):
         job = self.restart_after(lambda: self.build("forced_rank_1", "model"),
@@ -67,7 +86,7 @@ class Rebuilds(LaunchTest):
         self.kill_launcher(jobs.pop())
         for job in jobs:
             self.assertIn("field 22 on 2 nodes", self.succeeds(job))
-        self.assertIn("restart 2 of 2", jobs[0].text)
+        self.assertIn("built anew", jobs[0].text)
 
 
 if __name__ == "__main__":

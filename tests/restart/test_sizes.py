@@ -6,8 +6,10 @@ import os
 import random
 import re
 import signal
+import subprocess
+from pathlib import Path
 
-from harness import BIN, NOTE_FOLDERS, wait_for
+from harness import BIN, LANDFALL, NOTE_FOLDERS, STOPPED, LaunchTest, wait_for
 from machines import MachinesTest, main_in_a_sandbox
 from test_hosts import HostsTest
 
@@ -76,6 +78,20 @@ class Cuts(SizeTest):
         self.assertNotIn("runs on 2", self.text)
 
 
+class DeadLinks(SizeTest):
+    NODES, LEAST = 4, 3
+
+    def test_keep_it_small_only_while_they_last(self):
+        self.begin()
+        with self.firewall([2], 1, "meta l4proto udp drop"):
+            self.await_text("runs on 3 nodes")
+            steps = self.folder / "series"
+            enough = len(steps.read_text().split()) + 150  # Over the second before a growth.
+            wait_for(lambda: len(steps.read_text().split()) > enough, "further steps")
+        self.await_text("runs on 4 nodes", 2)
+        self.ends_well()
+
+
 class Brinewave(SizeTest):
     NODES, LEAST = 4, 3
 
@@ -122,6 +138,14 @@ class Spares(SizeTest):
         self.then_runs_on(3, lambda: self.kill(2))
         self.ends_well()
 
+    def test_that_a_growth_has_not_needed_stay_spares(self):
+        self.begin()
+        self.then_runs_on(4, lambda: self.kill(1))
+        self.then_runs_on(3, lambda: self.kill(2))
+        self.then_runs_on(4, lambda: [self.boot_model(machine) for machine in (1, 2)])
+        self.then_runs_on(4, lambda: self.kill(3))
+        self.ends_well()
+
     def test_a_machine_that_returns_broken_costs_no_restart(self):
         self.begin()
         self.then_runs_on(4, lambda: self.kill(1))
@@ -150,6 +174,57 @@ class TooFew(SizeTest):
         for launcher in self.launchers.values():
             self.succeeds(launcher)
         self.assertEqual(self.text.count("restored nothing"), 4, self.text)
+
+
+class Stops(SizeTest):
+    NODES, LEAST = 3, 2
+
+    def test_reach_a_job_through_a_launcher_that_has_only_returned(self):
+        def boot(machine):
+            self.boot(machine, "--min-nodes 2 --max-restarts 1 --heap 1MiB", GRID, "restore",
+                      "save=1", "run")
+
+        for machine in range(self.NODES):
+            boot(machine)
+        self.await_text("running", 3)
+        self.kill(2)
+        self.await_text("running", 5)
+        boot(2)
+        wait_for(lambda: self.processes("landfall-keeper", machine=2), "the launcher")
+        self.launchers[2].process.send_signal(signal.SIGUSR1)
+        for launcher in self.launchers.values():
+            self.assertEqual(launcher.finish(), STOPPED, self.text)
+
+
+class PowerFailures(SizeTest):
+    NODES, LEAST = 3, 2
+    FOLDER = "--checkpoint-dir saved"
+
+    def test_need_only_the_machines_that_were_left(self):
+        self.begin()
+        self.then_runs_on(2, lambda: self.kill(2))
+        listing = [LANDFALL, "checkpoints", self.folder / "saved"]
+        wait_for(lambda: b"whole" in subprocess.run(listing, capture_output=True).stdout,
+                 "a checkpoint on disk")
+        for machine in (0, 1):
+            self.signal_all(machine, signal.SIGSTOP)
+        for machine in (0, 1):
+            self.kill(machine)
+        self.then_runs_on(2, lambda: [self.boot_model(machine) for machine in (0, 1)])
+        self.then_runs_on(3, lambda: self.boot_model(2))
+        self.ends_well()
+
+
+class Ensembles(LaunchTest):
+    def test_of_the_manual_skip_what_has_finished_on_more_nodes(self):
+        manual = (Path(__file__).parents[2] / "docs/checkpoints.md").read_text()
+        script, = (each for each in re.findall("```sh\n(.*?)```", manual, re.S) if "done." in each)
+        (self.folder / "model").write_text(f"#!/bin/sh\nexec {GRID} save=$1")
+        (self.folder / "model").chmod(0o755)
+        path = {"PATH": f"{BIN}:{os.environ['PATH']}"}
+        for nodes, saves in ((3, 9), (2, 0)):
+            job = self.launch(f"--nodes {nodes}", "sh", "-c", script, env=path)
+            self.assertEqual(self.succeeds(job).count("saved"), saves, job.text)
 
 
 class Returns(SizeTest):

@@ -31,6 +31,13 @@ class Restarts(DiskTest):
         text = self.succeeds(self.launch(self.options(1), MODEL, "oooo"))
         self.assertEqual(restored(text), [0, 2, 4, 6], text)
 
+    def test_another_program_is_refused(self):
+        job = self.launch(self.options(1), "sh", "-c", "script=$LANDFALL_RANK.py; "
+                          f"echo $LANDFALL_RESTARTS > $script; exec {MODEL} oo $script")
+        self.fails(job)
+        self.assertIn("built anew", job.text)
+        self.assertEqual(restored(job.text), [0], job.text)
+
 
 class FullDisks(DiskTest):
     def test_a_job_that_has_had_checkpoints_does_not_begin_afresh(self):

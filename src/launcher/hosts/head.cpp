@@ -92,7 +92,8 @@ HostOrder make_order(const Launch& launch, const HostPlan& plan) {
     const auto matches = [&](std::string_view start) {
       return std::string_view(*entry).starts_with(start);
     };
-    if (std::ranges::none_of(kLocalVariables, matches)) order.environment.emplace_back(*entry);
+    if (std::ranges::none_of(kLocalVariables, matches) || matches("SLURM_JOB_END_TIME="))
+      order.environment.emplace_back(*entry);
   }
   order.input_identity = identify_file(STDIN_FILENO);
   if (std::error_code ignored;

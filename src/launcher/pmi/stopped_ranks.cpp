@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 
@@ -32,6 +33,12 @@ pid_t find_mpi_program(const std::vector<Process>& family, const std::set<std::s
     for (const std::string& socket : list_open_files(process.pid, "socket:", S_IRUSR)) {
       if (callers.contains(socket)) return process.pid;
     }
+  }
+  // Linux does not show the sockets of a program that its user may not read.
+  for (const Process& process : family) {
+    std::error_code error;
+    std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process.pid), error);
+    if (error == std::errc::permission_denied) return process.pid;
   }
   return family.front().pid;
 }

@@ -80,6 +80,7 @@ void AttemptAgreement::receive(Status status) {
     if (news.run != 0) state_.join_run(news.run, news.roll);
     self_.input = std::max(self_.input, news.input);
     budget_.hear_headway(news.headway);
+    if (news.is_asked_to_stop) note_stop_request();
     self_.all_have_disk &= news.all_have_disk;
     // Any launcher may become an heir behind a cut.
     if (news.run != 0 && !is_final(news.phase)) state_.holders.try_emplace(news.incarnation, 0);

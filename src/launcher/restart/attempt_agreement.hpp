@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "launcher/restart/attempt_watch.hpp"
 #include "launcher/restart/old_ranks.hpp"
 #include "launcher/restart/planning.hpp"
@@ -46,6 +48,8 @@ class AttemptAgreement {
   void note_displaced(const LauncherId& id) { roster_.dismiss(id); }
   /// As in Status.
   void note_lost_name() { self_.has_lost_name = true; }
+  /// As in Status.
+  void note_stop_request() { state_.has_news |= !std::exchange(self_.is_asked_to_stop, true); }
   /// The whole job is to end.
   void note_interrupt(const std::string& cause);
 

@@ -231,9 +231,10 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     answer(rank, {kHeldAnswer}, attached);
   } else if (is_message(request, kConfirmedRequest, 3)) {
     confirm(request);
-  } else if (is_message(request, kUnheldRequest, 5)) {
-    note_unheld_(attempt_.ownership.describe_unheld(attempt_.plan.ballot, request[2],
-                                                    number_at(request, 3)));
+  } else if (is_message(request, kUnheldRequest, 6)) {
+    const Owner owner{.name = request[2], .first_program = number_at(request, 6)};
+    note_unheld_(
+        attempt_.ownership.describe_unheld(attempt_.plan.ballot, owner, number_at(request, 3)));
     note_input(request, 4);
     attempt_.jobs_with_checkpoints.insert(request[2]);
     attempt_.refusal.clear();

@@ -103,7 +103,7 @@ class CheckpointService {
     const Launch* launch = nullptr;
     bool coordinates = false;
     int shortfall = 0;  ///< As in Checkpoint.
-    Ownership ownership{plan.base, shortfall};
+    Ownership ownership{plan.base, shortfall, plan.headway};
     std::string refusal{};
     int refused_rank = 0;
     std::uint64_t newest = 0;  ///< The highest sequence that a rank has stored.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/format.hpp"
@@ -47,12 +48,16 @@ void JobPace::note_end(const Reaping& reaping) {
 }
 
 void JobPace::list_spares() {
+  const auto reaches_members = [&](const Status& spare) {
+    return std::ranges::none_of(spare.unreachable,
+                                std::bind_front(&AttemptPlan::has_member, &plan_));
+  };
   const std::vector<int> before = std::exchange(self_.outlook.spares, {});
   for (const Peer* each : roster_.present()) {
     const Status& status = each->status;
     if (status.phase == LauncherPhase::idle && status.caught_up && !status.is_leaving &&
         state_.places[status.launcher] < 0 &&
-        std::ranges::count(self_.unreachable, status.incarnation) == 0) {
+        std::ranges::count(self_.unreachable, status.incarnation) == 0 && reaches_members(status)) {
       self_.outlook.spares.push_back(status.launcher);
     }
   }

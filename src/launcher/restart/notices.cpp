@@ -16,7 +16,8 @@ std::future<void> log_in_background(std::string line) {
 }
 
 std::string describe_restart(const AttemptPlan& plan, const AttemptRules& rules, bool has_folder) {
-  const std::string base = plan.base.exists()             ? fmt::format("step {}", plan.base.step)
+  const std::string base = plan.base.exists()
+                               ? fmt::format("step {}", static_cast<std::int64_t>(plan.base.step))
                            : rules.has_disk || has_folder ? "what is on disk"
                                                           : "the beginning";
   if (plan.is_retry)

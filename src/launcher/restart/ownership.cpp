@@ -10,6 +10,9 @@
 namespace landfall {
 namespace {
 
+constexpr const char* kOtherProgram =
+    "another program made it, or this one has been built anew since. A run must keep its "
+    "program, so start it from a copy if you build meanwhile";
 constexpr const char* kAdvice =
     "Give each job its own name, the same in every attempt: with set_name within a program, or as "
     "in: LANDFALL_JOB=member$i ./model";
@@ -18,8 +21,11 @@ constexpr const char* kAdvice =
 
 using disk::name_job;
 
-Ownership::Ownership(Checkpoint base, int shortfall)
-    : base_(std::move(base)), shortfall_(shortfall), names_(base_.names) {}
+Ownership::Ownership(Checkpoint base, int shortfall, Headway headway)
+    : base_(std::move(base)),
+      shortfall_(shortfall),
+      headway_(std::move(headway)),
+      names_(base_.names) {}
 
 void Ownership::note_join(std::uint64_t job, Checkpoint& last) {
   if (!jobs_.insert(job).second || !last.sequel.has_left) return;
@@ -47,6 +53,9 @@ Fields Ownership::judge(std::optional<std::uint64_t> job, const Owner& asker, Ch
             fmt::format("cannot have the checkpoint of step {}: {}", base_.step, why)};
   };
   const std::string& name = asker.name;
+  if (const auto unheld = headway_.unheld.find(hash_text(name));
+      unheld != headway_.unheld.end() && unheld->second.second != asker.first_program)
+    return {kRefusalAnswer, fmt::format("cannot have its checkpoint: {}", kOtherProgram)};
   if (!job) return {base_.names.contains(hash_text(name)) ? kLostAnswer : kNothingAnswer};
   // Only one Job may do without a name, or it could get another's checkpoint after a restart.
   if (name.empty() || holders_.contains(name)) {
@@ -80,9 +89,7 @@ const char* Ownership::find_doubt(const Owner& asker) const {
     return is_named ? "two jobs have checkpointed under one name"
                     : "its job had no name, and this may be another one of that program";
   }
-  if (has_other_programs(asker))
-    return "another program made it, or this one has been built anew since. A run must keep its "
-           "program, so start it from a copy if you build meanwhile";
+  if (has_other_programs(asker)) return kOtherProgram;
   // A script skips finished Jobs, so one that shares a name by mistake would be the first to ask.
   if (differs(asker, &Owner::commands, &Owner::first_command) &&
       (!is_named || base_.sequel.has_left))
@@ -97,10 +104,10 @@ Checkpoint Ownership::describe(const CheckpointId& id, std::uint64_t step) {
   return {.id = id, .step = step, .owner = owner->second, .names = names_, .shortfall = shortfall_};
 }
 
-Checkpoint Ownership::describe_unheld(std::uint32_t ballot, const std::string& name,
+Checkpoint Ownership::describe_unheld(std::uint32_t ballot, const Owner& owner,
                                       std::uint64_t step) {
-  names_.insert(hash_text(name));
-  return {.id = {ballot}, .step = step, .owner = {name}, .names = names_, .has_folder = true};
+  names_.insert(hash_text(owner.name));
+  return {.id = {ballot}, .step = step, .owner = owner, .names = names_, .has_folder = true};
 }
 
 }  // namespace landfall

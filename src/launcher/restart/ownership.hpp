@@ -18,7 +18,7 @@ namespace landfall {
 class Ownership {
  public:
   /// `shortfall` is this attempt's, as in Checkpoint.
-  explicit Ownership(Checkpoint base = {}, int shortfall = 0);
+  explicit Ownership(Checkpoint base = {}, int shortfall = 0, Headway headway = {});
 
   void note_join(std::uint64_t job, Checkpoint& last);
   /// This attempt has confirmed a checkpoint, so the earlier attempt's is gone.
@@ -34,7 +34,7 @@ class Ownership {
   Checkpoint describe(const CheckpointId& id, std::uint64_t step);
   /// Of a Job that has only some of the ranks. Several may run at once, so its folder guards its
   /// name.
-  Checkpoint describe_unheld(std::uint32_t ballot, const std::string& name, std::uint64_t step);
+  Checkpoint describe_unheld(std::uint32_t ballot, const Owner& owner, std::uint64_t step);
 
  private:
   bool differs(const Owner& asker, std::uint64_t Owner::*of_all,
@@ -47,6 +47,7 @@ class Ownership {
 
   Checkpoint base_;
   int shortfall_;
+  Headway headway_;  ///< As the attempt began.
   bool base_is_replaced_ = false;
   /// Those that have left stay, since one rank's leaving may be read before another's joining.
   std::set<std::uint64_t> jobs_;

@@ -331,7 +331,7 @@ std::set<int> list_invited(const Launchers& idle) {
   return {};
 }
 
-void record_move(AttemptPlan& plan, const Launchers& idle, const Launchers& chosen) {
+void record_move(AttemptPlan& plan, const Launchers& idle, const Launchers& chosen, int places) {
   const Status* slow = find_slow(idle);
   const std::set<int> invited = list_invited(idle);
   if (slow == nullptr && invited.empty()) return;
@@ -340,6 +340,7 @@ void record_move(AttemptPlan& plan, const Launchers& idle, const Launchers& chos
   for (const Status* each : chosen) {
     if (each->history.tag != latest_history(idle).tag) plan.move.to.push_back(each->launcher);
   }
+  if (std::ssize(chosen) == places) return;
   // The job would otherwise stop for them at every checkpoint.
   plan.barred.insert(invited.begin(), invited.end());
   for (const Status* each : chosen) plan.barred.erase(each->launcher);
@@ -430,7 +431,7 @@ Prospect plan_without(int too_many, const Faults& faults, const std::set<int>& b
   const Poll poll(idle, size);
   const bool is_first = poll.run() == 0 && std::ranges::none_of(idle, &Status::heard_of_run);
   const int too_few = was_too_small(idle) ? places - latest.shortfall : 0;
-  const int least = std::max(is_first ? places : places - size.slack, too_few + 1);
+  const int least = std::max(is_first && !size.resumes ? places : places - size.slack, too_few + 1);
   Launchers chosen = idle;
   if (is_first) std::erase_if(chosen, [&](const Status* each) { return each->launcher >= places; });
   std::erase_if(chosen, [&](const Status* each) {
@@ -485,7 +486,7 @@ Prospect plan_without(int too_many, const Faults& faults, const std::set<int>& b
   plan.paces = latest.paces;
   if (latest.would_undo_move(base) && !has_move_failed(idle)) plan.move = latest.move;
   plan.barred = barred;
-  record_move(plan, idle, chosen);
+  record_move(plan, idle, chosen, places);
   plan.input = std::ranges::max(idle, {}, &Status::input)->input;
   for (const Status* each : assign_places(chosen, base)) {
     plan.members.push_back({each->launcher, each->incarnation, each->ballot});
@@ -554,10 +555,10 @@ Checkpoint choose_base(const Launchers& idle) {
     if (each->stored.id == base.id) base.sequel.merge(each->stored.sequel);
   }
   for (const Status* each : idle) {
-    for (const auto& [name, ballot] : each->headway.unheld) {
+    for (const auto& [name, last] : each->headway.unheld) {
       base.names.insert(name);
       // Its Job has gone on without the launchers since.
-      if (name == hash_text(base.owner.name) && ballot >= base.id.ballot)
+      if (name == hash_text(base.owner.name) && last.first >= base.id.ballot)
         base = {.id = {}, .names = base.names};
     }
   }

@@ -10,7 +10,8 @@ namespace landfall {
 struct JobSize {
   int places = 1;
   int spares = 0;
-  int slack = 0;  ///< How many of the places any plan but the first may do without.
+  int slack = 0;         ///< How many of the places any plan but the first may do without.
+  bool resumes = false;  ///< The first may too, since it goes on from a lost run's folder.
 };
 
 /// What a set of idle launchers can do.

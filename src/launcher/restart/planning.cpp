@@ -147,9 +147,11 @@ void Planning::accept(const AttemptPlan& plan) {
 }
 
 void Planning::try_to_plan(const Launchers& idle, bool others_are_busy) {
-  Prospect prospect = plan_attempt(idle, rules_.size(), state_.last_members);
+  JobSize size = rules_.size();
+  size.resumes = traces_.may_resume_without_some(idle);
+  Prospect prospect = plan_attempt(idle, size, state_.last_members);
   const bool is_first = prospect.plan && prospect.plan->is_first;
-  if (is_first && !unmet_spares().empty()) {
+  if (is_first && !unmet_spares().empty() && !size.resumes) {
     prospect = {std::nullopt, name_all("spare launcher", unmet_spares()) + " did not join"};
   } else if (is_first) {
     traces_.heed_traces(prospect);
@@ -217,6 +219,13 @@ bool Planning::may_yet_improve(const AttemptPlan& plan, const Launchers& idle) c
     // A launcher that the cut has parted from the twin has seen no loss, but the twin shows it.
     if ((wait_.was_cut || next.launcher == last.launcher) && next != last &&
         !roster_[last].has_exited())
+      return true;
+  }
+  // The ranks have stopped for these, and the plan would bar one that is only slow to be heard.
+  const auto is_left_out = [&](int launcher) { return place_in(plan, launcher) < 0; };
+  for (const Status* each : idle) {
+    if (std::ssize(plan.members) < rules_.places && each->history.ballot == plan.follows &&
+        std::ranges::any_of(each->history.invited, is_left_out))
       return true;
   }
   // A spare should have met the others before they begin, to know that the run is its own.

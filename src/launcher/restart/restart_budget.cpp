@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/hash.hpp"
 
@@ -39,7 +40,8 @@ void RestartBudget::note_confirmed(const Checkpoint& confirmed) {
 
 void RestartBudget::note_unheld(const Checkpoint& confirmed) {
   note_confirmed(confirmed);
-  hear_headway({.unheld = {{hash_text(confirmed.owner.name), confirmed.id.ballot}}});
+  hear_headway({.unheld = {{hash_text(confirmed.owner.name),
+                            {confirmed.id.ballot, confirmed.owner.first_program}}}});
 }
 
 void RestartBudget::hear_headway(const Headway& other) {
@@ -58,10 +60,16 @@ void RestartBudget::judge_excuse(const Reaping& reaping) {
   const bool is_failed_trial =
       plan_.is_trial &&
       (!reaping.have_joined || (reaping.saw_silence && history.stored.step == plan_.base.step));
+  // They may also join, and even restore, across a path that drops only large datagrams. Behind
+  // a firewall that passes only fixed ports, every link is doubtful.
+  const bool met_narrow_path =
+      reaping.saw_silence && !rules_.has_fixed_ports && has_only_restored() &&
+      std::ranges::any_of(self_.doubtful, std::bind_front(&AttemptPlan::has_member, &plan_));
   if (!reaping.have_started && !is_failed_trial) {
     // Node 0 gives the start, so only it knows that no rank ran anywhere.
     if (history.place == 0) excuse_attempt();
-  } else if (!is_failed_trial && (reaping.have_joined || !reaping.saw_silence)) {
+  } else if (!is_failed_trial && !met_narrow_path &&
+             (reaping.have_joined || !reaping.saw_silence)) {
     excused_since_.reset();
   } else {
     excuse_attempt();
@@ -83,7 +91,7 @@ bool RestartBudget::may_have_an_excuse() const {
   const bool is_trial = plan_.is_trial && plan_.tag == own.tag;
   const bool may_be_unformed =
       (own.saw_silence || !have_ranks_joined_) && own.stored.id.ballot != own.ballot;
-  return may_be_unformed || is_trial;
+  return may_be_unformed || is_trial || (own.saw_silence && has_only_restored());
 }
 
 bool RestartBudget::may_yet_be_excused() {

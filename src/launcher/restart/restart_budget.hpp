@@ -39,6 +39,10 @@ class RestartBudget : AgreementPart {
  private:
   bool is_cancelled() const { return self_.interrupted || state_.job_has_failed; }
   bool may_be_too_small() const { return self_.history.is_size_on_trial(self_.history.stored); }
+  bool has_only_restored() const {
+    const Checkpoint& stored = self_.history.stored;
+    return stored.exists() && stored.origin().ballot != self_.history.ballot;
+  }
   bool may_have_an_excuse() const;
   bool may_yet_be_excused();
 

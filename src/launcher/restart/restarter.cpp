@@ -259,6 +259,7 @@ class Restarter {
 
   void handle_signal(const ReceivedSignal& signal, Time now) {
     if (attempt_) attempt_->supervisor.handle_signal(signal, now);
+    if (signal.number == SIGUSR1) agreement_.note_stop_request();
     if (signal.number == SIGCHLD || signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
     interrupt_ = signal.number;
     // Whoever cancels a job with SIGTERM sends it to every launcher. Ranks that answer it with a
@@ -316,6 +317,8 @@ class Restarter {
     const AttemptPlan& plan = agreement_.plan();
     const int place = agreement_.status().history.place;
     attempt_.emplace(*this, plan, place);
+    // Only a restore would notice that a launcher which has started later has another build.
+    if (!plan.base.names.empty()) attempt_->supervisor.keep_build();
     if (plan.is_retry) attempt_->supervisor.set_retry(plan.ballot);
     starts_at_ = std::max(now, std::min(now, starts_at_) + backoff_before(plan));
     if (!plan.is_first && place == 0) {
@@ -367,8 +370,9 @@ class Restarter {
         agreement_.pace().note_suspension();
     }
     const JobPace& pace = agreement_.pace();
-    checkpoints_.set_wants_to_move(pace.wants_to_grow() ||
-                                   (bulletins.is_slow() && pace.may_move()));
+    // The checkpoint of a stop must return.
+    const bool would_move = pace.wants_to_grow() || (bulletins.is_slow() && pace.may_move());
+    checkpoints_.set_wants_to_move(would_move && !agreement_.status().is_asked_to_stop);
     if (checkpoints_.have_stopped_to_move())
       supervisor.fail(pace.is_shrunk() ? "machines have returned"
                                        : "the job leaves a slow machine");
@@ -379,6 +383,9 @@ class Restarter {
   void supervise(Time now) {
     Supervisor& supervisor = attempt_->supervisor;
     const Outcome& outcome = supervisor.outcome();
+    AnswerBoard& board = supervisor.gather().board();
+    if (board.asks_to_stop()) agreement_.note_stop_request();
+    if (agreement_.status().is_asked_to_stop) board.ask_to_stop();
     supervisor.gather().set_may_restart(agreement_.budget().may_restart());
     if (!attempt_->is_reaped) supervisor.advance(now);
     follow_pace(now);

@@ -44,9 +44,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Will, heir, passed_over, is_settled, is_stran
                                    all_leave)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, launcher, incarnation, run, phase, role, ballot, tag,
                                    newest_ballot, caught_up, heard_of_run, interrupted, is_leaving,
-                                   is_stalled, is_in_doubt, has_lost_name, all_have_disk, vote,
-                                   recorded, trace, proxies, vouches, will, history,
-                                   inherited_histories, input, headway, holdings, heard,
+                                   is_asked_to_stop, is_stalled, is_in_doubt, has_lost_name,
+                                   all_have_disk, vote, recorded, trace, proxies, vouches, will,
+                                   history, inherited_histories, input, headway, holdings, heard,
                                    unreachable, doubtful, data_addresses, data_port, cause,
                                    newcomers, surveys, outlook)
 

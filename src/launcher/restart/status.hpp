@@ -90,12 +90,13 @@ struct InputDigest {
 
 /// How far a run has come. Each member only grows.
 struct Headway {
-  /// Of the furthest confirmed checkpoint: how many jobs have had one, and its step.
-  std::pair<std::uint64_t, std::uint64_t> furthest{};
+  /// Of the furthest confirmed checkpoint: how many jobs have had one, and its step. Fortran's may
+  /// be negative.
+  std::pair<std::uint64_t, std::int64_t> furthest{};
   int forgiven = 0;  ///< The restarts before it, which no longer count.
   /// By the hash of its name, the last attempt in which a Job has confirmed a checkpoint that no
-  /// launcher holds, since that Job had only some of the ranks.
-  std::map<std::uint64_t, std::uint32_t> unheld{};
+  /// launcher holds, since that Job had only some of the ranks. Then its Owner::first_program.
+  std::map<std::uint64_t, std::pair<std::uint32_t, std::uint64_t>> unheld{};
 
   /// The first checkpoint only sets the mark, since it may be of the start or from the disk.
   bool is_passed_by(const Checkpoint& checkpoint) const {
@@ -104,10 +105,10 @@ struct Headway {
   void merge(const Headway& other) {
     furthest = std::max(furthest, other.furthest);
     forgiven = std::max(forgiven, other.forgiven);
-    for (const auto& [name, ballot] : other.unheld) unheld[name] = std::max(unheld[name], ballot);
+    for (const auto& [name, last] : other.unheld) unheld[name] = std::max(unheld[name], last);
   }
-  static std::pair<std::uint64_t, std::uint64_t> mark_of(const Checkpoint& checkpoint) {
-    return {checkpoint.names.size(), checkpoint.step};
+  static std::pair<std::uint64_t, std::int64_t> mark_of(const Checkpoint& checkpoint) {
+    return {checkpoint.names.size(), static_cast<std::int64_t>(checkpoint.step)};
   }
 };
 
@@ -346,10 +347,11 @@ struct Status {
   /// The run of a launcher that it has met. That job must not begin again, even once all who
   /// remember it are gone.
   std::uint64_t heard_of_run = 0;
-  bool interrupted = false;    ///< A signal has ruled out further attempts.
-  bool is_leaving = false;     ///< Its machine is going away.
-  bool is_stalled = false;     ///< Its ranks have finished no step for --step-timeout.
-  bool is_in_doubt = false;    ///< It has left a job that may have succeeded.
+  bool interrupted = false;       ///< A signal has ruled out further attempts.
+  bool is_leaving = false;        ///< Its machine is going away.
+  bool is_asked_to_stop = false;  ///< The run is, and so is each further attempt.
+  bool is_stalled = false;        ///< Its ranks have finished no step for --step-timeout.
+  bool is_in_doubt = false;       ///< It has left a job that may have succeeded.
   bool has_lost_name = false;  ///< It is launcher 0, and the rendezvous name points elsewhere now.
   bool all_have_disk = false;  ///< It has --checkpoint-dir, as all had that it has met in its run.
   Vote vote;

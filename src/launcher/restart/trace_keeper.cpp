@@ -69,6 +69,29 @@ bool TraceKeeper::has_disk(const Launchers& idle) const {
   return std::ranges::any_of(idle, [](const Status* each) { return each->trace.has_folder; });
 }
 
+bool TraceKeeper::may_resume_without_some(const Launchers& idle) const {
+  const RunTrace& own = self_.trace;
+  if (rules_.slack == 0 || self_.run != 0 || own.has_ended() || own.names.empty() ||
+      !own.has_folder)
+    return false;
+  std::set<int> successors;
+  std::uint32_t last = 0;
+  for (const Status* each : idle) {
+    if (each->trace.run != own.run) continue;
+    successors.insert(each->launcher);
+    last = std::max(last, each->trace.ballot);
+  }
+  const auto was_member = [&](const Status* each) {
+    return each->vote.run == own.run && each->vote.ran == last;
+  };
+  // A member of the last attempt that is not proved dead may have a newer checkpoint in memory.
+  const auto members = std::ranges::count_if(idle, was_member);
+  const bool are_all_dead =
+      members > 0 && members >= (*std::ranges::find_if(idle, was_member))->vote.places;
+  return std::ssize(successors) >= rules_.least_places() &&
+         state_.awake - state_.waiting_since >= (are_all_dead ? kSettling : rules_.patience / 2);
+}
+
 /// `first` is a first plan, of launchers that have met none from an earlier attempt.
 void TraceKeeper::heed_traces(Prospect& first) const {
   std::map<std::uint64_t, std::uint32_t> ended;

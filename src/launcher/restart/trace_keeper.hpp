@@ -21,6 +21,8 @@ class TraceKeeper : AgreementPart {
   /// Whether it has left so that a run with a checkpoint would not begin afresh.
   bool has_refused_lost_run() const;
   bool has_disk(const Launchers& idle) const;
+  /// Whether a first plan may do with --min-nodes, since so many are left of this one's lost run.
+  bool may_resume_without_some(const Launchers& idle) const;
   void heed_traces(Prospect& first) const;
 
  private:

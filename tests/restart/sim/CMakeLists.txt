@@ -224,7 +224,7 @@ plant_in_launcher(hangs_go_unnoticed "move: the restarts|progress" job_pace.cpp
 
 # These show only where a job may shrink.
 plant_in_launcher(jobs_never_shrink "P8: a job that could" planner.cpp
-                  "is_first ? places : places - size.slack" "places" --min-nodes)
+                  "is_first && !size.resumes ? places : places - size.slack" "places" --min-nodes)
 plant_in_launcher(jobs_never_grow size job_pace.cpp "!welcome.empty()" "false" --min-nodes)
 plant_in_launcher(checkpoints_forget_their_size "P8: a job that could" planner.cpp
                   "held(places - base.shortfall)" "held(places)" --min-nodes)

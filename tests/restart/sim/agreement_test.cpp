@@ -279,7 +279,7 @@ TEST(Interrupts, OfAnHeirLetItHandOnItsPieces) {
   EXPECT_EQ(job.launchers[3].leaving().heir(), job.launchers[0].status().id());
 }
 
-/// Each plan of launcher 0 takes longer to arrive than its first turn lasts.
+/// Launcher 0 stalls between each plan and its message, for longer than its first turn lasts.
 void run_beside_slow_proposer(Job& job, Duration time, const std::function<void()>& each_tick) {
   std::deque<std::tuple<Time, Status, int>> held;
   job.is_lost = [&](const Status& news, int to) {
@@ -290,6 +290,7 @@ void run_beside_slow_proposer(Job& job, Duration time, const std::function<void(
   for (const Time end = job.now + time; job.now < end; job.run_for(10ms)) {
     for (; !held.empty() && std::get<Time>(held.front()) <= job.now; held.pop_front())
       job.launchers[std::get<int>(held.front())].receive(std::get<Status>(held.front()));
+    job.paused = held.empty() ? -1 : 0;
     each_tick();
   }
 }
@@ -321,6 +322,28 @@ TEST(RivalPlans, ForATrialLeaveTheDeadLinkKnown) {
   });
   ASSERT_EQ(job.phase(0), LauncherPhase::running);
   EXPECT_TRUE(job.launchers[0].plan().is_trial);
+}
+
+TEST(Growth, AwaitsAnInvitedLauncherThatIsSlowToBeHeard) {
+  Job job(5, false, 3, 0);
+  job.launchers.clear();
+  job.rules.slack = 1;
+  for (const int rank : {0, 1, 2}) job.boot(rank);
+  job.run_for(10s);
+  job.kill(2);
+  for (const int rank : {0, 1}) job.fail(rank);
+  job.run_for(10s);
+  job.boot_successor(2);
+  job.run_for(5s);
+  ASSERT_TRUE(job.launchers[0].pace().wants_to_grow());
+  job.launchers[3].links().note_data_network({.unreachable = {2}});
+  job.run_for(500ms);
+  for (const int rank : {0, 1})
+    job.fail(rank, {.stored = {}, .holdings = {}, .have_stopped_to_move = true});
+  job.run_for(1s);
+  job.launchers[3].links().note_data_network({});
+  job.run_for(5s);
+  EXPECT_EQ(job.launchers[0].plan().members.size(), 3U);
 }
 
 /// Launcher 2 may be started again behind the cut, and has its vote there.

@@ -372,7 +372,8 @@ void World::act_on_phase(int index, LauncherPhase before) {
                          !is_final(each.launcher->agreement.status().phase);
                 });
   if (is_new_job_) judge_new_job(plan);
-  if (std::ssize(plan.members) < (plan.is_first ? rules_.places : rules_.least_places()))
+  if (std::ssize(plan.members) <
+      (plan.is_first && plan.base.names.empty() ? rules_.places : rules_.least_places()))
     throw Violation("size: an attempt had too few nodes");
   judge_links(index, plan);
   replace_twins_of(machine);
