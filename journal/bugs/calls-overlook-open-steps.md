@@ -15,6 +15,8 @@
 
 **What was not chosen.** A checkpoint could wait for the step in place of a refusal. But a neighbour may start its half only after that checkpoint, and then both would wait for good.
 
+**What failed first.** A checkpoint was refused only on the ranks with the conflict. Their second call ran a collective hook again, which ended the job. The vote that begins a checkpoint now carries the refusal. The first version also refused to checkpoint the source of a plan in place that was only released, though nothing lands there.
+
 **Cost.** A collective or plan walks one more list, which is empty unless a halo is open. A halo compares sections only with steps that have the same array. A restore into a named array beside its own open halo is now refused, since it writes the margins.
 
 **Tests.** `Claims.EachPairOfCallsIsRefusedOrGivesWhatTheyGiveInTurn` crosses seven kinds of step, in each state, with fourteen calls. `Halos.LargeStepsEndBeforeTheirRankLeaves`, on the hostile network, and `FailedGrids.AHaloThatCouldNotStartIsNeverDone`.

@@ -11,10 +11,21 @@ namespace {
 
 thread_local detail::Language caller = detail::Language::cpp;
 
-Checkpoints& prepare(Job& job, Team::State& world, Operation call) {
+/// If one rank has a `refusal`, all throw. They have run their hooks, and must all run them again.
+Checkpoints& prepare(Job& job, Team::State& world, Operation call,
+                     const std::optional<Error>& refusal = {}) {
   job.check();
   // The steps that follow are ordinary collectives, which could pass for those of another call.
-  world.vote({.operation = call});
+  std::int64_t refused = refusal ? job.rank() : -1;
+  world.vote({call, 0, Scalar::i64, Reduction::max, 0, sizeof refused},
+             std::as_writable_bytes(std::span(&refused, 1)));
+  if (refusal) throw Error(*refusal);
+  if (const auto rank = static_cast<int>(refused); rank >= 0) {
+    throw Error(Code::invalid_argument,
+                fmt::format("{}: an array of rank {} overlaps a released or started plan or halo",
+                            to_string(call), rank),
+                0, rank, job.node_of(rank));
+  }
   Session& session = *world.session();
   if (!session.checkpoints) {
     session.checkpoints = std::make_shared<Checkpoints>(job, session.memory(),
@@ -111,8 +122,14 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
     for (const Bytes array : arrays)
       unwritten.emplace_back(const_cast<std::byte*>(array.data()), array.size());
     GivenParts given = describe_arrays("checkpoint", unwritten, forms, names, size());
-    check_unclaimed(*session_, given, Operation::checkpoint);
-    prepare(*this, world, Operation::checkpoint).save(step, std::move(given), language);
+    std::optional<Error> refusal;
+    try {
+      check_unclaimed(*session_, given, Operation::checkpoint);
+    } catch (const Error& error) {
+      if (error.ends_job()) throw;
+      refusal = error;
+    }
+    prepare(*this, world, Operation::checkpoint, refusal).save(step, std::move(given), language);
   });
   session_->show_checkpoint(step);
 }

@@ -25,7 +25,7 @@ struct Part {
   std::uint64_t layers = 0;
   GridBox box{};
   /// What follows the box: its margins, and then any cells that the last restore did not want.
-  /// Those that were in a box have no sides.
+  /// Of those, `sides` is 0 if they were in a box, and otherwise how far from one, above 4.
   std::vector<Patch> patches{};
   std::uint64_t layout = 0;  ///< Equal for the arrays of one decomposition.
   // Known once it is in an image.

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <numeric>
+#include <utility>
 
 #include "base/mapping.hpp"
 
@@ -36,14 +36,48 @@ Reshaping::Numbers margins_of(const GivenPart& given) {
   return margins;
 }
 
-/// A box that stays gets its own margins back. Otherwise a cell comes from the box that had it, or
-/// else from a margin that faces its box, since a program keeps those up sooner than corners.
-int priority_of(const Patch& patch, const GridBox& saved, const GridBox& wanted) {
-  constexpr int kOfBoxes = 2 * kMaxDimensions;
-  if (patch.sides == 0) return kOfBoxes;
-  if (saved == wanted) return kOfBoxes + 1;
-  return 2 * (kMaxDimensions - static_cast<int>(patch.sides)) + (meet(saved, wanted) ? 1 : 0);
+// Of the values for one cell, the highest counts. Those of other margins rank below all these.
+constexpr std::int64_t kOfBox = std::int64_t{1} << 60;
+constexpr std::int64_t kOfOwnMargin = kOfBox + 1;
+/// Written last, since one array's box may lie in another's margin.
+constexpr std::int64_t kForBox = kOfBox + 2;
+
+/// Cuts `cells` of a margin of `box` into pieces that each have one distance from it, and gives
+/// that in `sides`, above kMaxDimensions. Nearer is better: a program keeps up the cells that face
+/// its box sooner than corners, and padding not at all.
+std::vector<Patch> cut_by_distance(const GridBox& cells, const GridBox& box) {
+  constexpr std::int64_t kWidestHalo = 8;  // Beyond it, each piece is as wide as all before.
+  constexpr std::int64_t kFarthest = 1 << 20;
+  struct Piece {
+    GridBox cells;
+    std::int64_t most = 0;
+    std::int64_t sum = 0;
+  };
+  std::vector<Piece> pieces{{cells}};
+  for (int d = 0; d < cells.count.size(); ++d) {
+    const std::int64_t end = cells.first[d] + cells.count[d];
+    const std::int64_t gap_after = cells.first[d] - (box.first[d] + box.count[d]);
+    const std::int64_t gap = std::max(gap_after, box.first[d] - end);
+    if (gap < 0) continue;
+    for (const Piece& uncut : std::exchange(pieces, {})) {
+      for (std::int64_t done = 0, width = 0; done < cells.count[d]; done += width) {
+        width = std::min(gap + done < kWidestHalo ? 1 : gap + done, cells.count[d] - done);
+        const std::int64_t distance = std::min(gap + done + 1, kFarthest);
+        Piece& piece = pieces.emplace_back(
+            Piece{uncut.cells, std::max(uncut.most, distance), uncut.sum + distance});
+        piece.cells.first[d] = gap_after >= 0 ? cells.first[d] + done : end - done - width;
+        piece.cells.count[d] = width;
+      }
+    }
+  }
+  std::vector<Patch> patches;
+  patches.reserve(pieces.size());
+  for (const auto& [part, most, sum] : pieces)
+    patches.push_back({part, static_cast<std::uint64_t>(most * kFarthest * kMaxDimensions + sum)});
+  return patches;
 }
+
+bool is_own_margin(const Patch& patch) { return patch.sides != 0 && patch.sides <= kMaxDimensions; }
 
 }  // namespace
 
@@ -116,20 +150,37 @@ void Reshaping::plan_part(int piece, int array, std::span<const GridBox> held) {
   patches.insert(patches.end(), saved.patches.begin(), saved.patches.end());
   std::uint64_t at = 0;
   for (const Patch& patch : patches) {
-    const auto send = [&](int peer, int priority, const GridBox& cells) {
-      sent_.push_back({peer, piece, array, priority, {cells, patch.sides}, patch, at});
+    const auto send = [&](int peer, std::int64_t priority, const Patch& cells) {
+      sent_.push_back({peer, piece, array, priority, cells, patch, at});
+    };
+    const auto by_distance = [&](const GridBox& cells) {
+      return is_own_margin(patch) ? cut_by_distance(cells, saved.box)
+                                  : std::vector<Patch>{{cells, patch.sides}};
     };
     for (int member = 0; member < ranks_; ++member) {
       if (!meet(patch.cells, held[member])) continue;
+      const int peer = grid.team().world_rank(member);
       const GridBox& box = grid.boxes()[member];
-      const GridBox cells = intersection(patch.cells, held[member]);
-      if (patch.sides == 0 || intersection(cells, box) != cells)
-        send(grid.team().world_rank(member), priority_of(patch, saved.box, box), cells);
+      if (patch.sides == 0 && meet(patch.cells, box))
+        send(peer, kForBox, {intersection(patch.cells, box)});
+      for (const GridBox& cells :
+           cells_outside(intersection(patch.cells, held[member]), {&box, 1})) {
+        if (patch.sides == 0 || (is_own_margin(patch) && saved.box == box)) {
+          send(peer, patch.sides == 0 ? kOfBox : kOfOwnMargin, {cells, patch.sides});
+          continue;
+        }
+        // Between two coasts, that of the new box's own cells counts.
+        for (const Patch& near : by_distance(cells))
+          send(peer,
+               kOfBox - 2 * static_cast<std::int64_t>(near.sides) + (meet(saved.box, box) ? 1 : 0),
+               near);
+      }
     }
     if (goal_ == Goal::new_pieces) {
       for (const GridBox& cells :
-           cells_outside(patch.cells, patch.sides == 0 ? grid.boxes() : held))
-        send(rank_, kUnwanted, cells);
+           cells_outside(patch.cells, patch.sides == 0 ? grid.boxes() : held)) {
+        for (const Patch& unwanted : by_distance(cells)) send(rank_, kUnwanted, unwanted);
+      }
     }
     at += patch.cells.cells() * saved.cell_bytes();
   }
@@ -139,8 +190,7 @@ void Reshaping::expect(std::vector<Transfer> transfers) {
   received_ = std::move(transfers);
   std::vector<std::int64_t> found(wanted_.size());
   for (const Transfer& each : received_) {
-    if (each.patch.sides == 0)
-      found[each.array] += intersection(each.patch.cells, wanted_[each.array].part.box).cells();
+    if (each.priority == kForBox) found[each.array] += each.patch.cells.cells();
   }
   for (std::size_t array = 0; array < wanted_.size(); ++array) {
     const Part& part = wanted_[array].part;

@@ -23,7 +23,7 @@ class Reshaping {
     int array = 0;
     /// Of several for one cell, the highest counts. kUnwanted for cells that a new piece only
     /// keeps.
-    int priority = 0;
+    std::int64_t priority = 0;
     Patch patch;
     Patch from;            ///< The one of the saved part that has those cells,
     std::uint64_t at = 0;  ///< and where that begins in the part.
@@ -64,7 +64,7 @@ class Reshaping {
                       const LongWork::Check& check) const;
 
  private:
-  static constexpr int kUnwanted = -1;
+  static constexpr std::int64_t kUnwanted = -1;
 
   struct Source {
     HeldPiece held;

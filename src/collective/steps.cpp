@@ -200,6 +200,14 @@ bool Steps::fills(const Footprint& cells, const Schedule* except) const {
   });
 }
 
+bool Steps::fills_now(const Footprint& cells) const {
+  return std::ranges::any_of(with_blocks_, [&](const WithBlocks& step) {
+    return overlap(step.writes, cells.hull()) &&
+           (step->state() != Step::State::released || !step->schedule()->is_in_place()) &&
+           meet(parts_.node, step->schedule()->writes(), cells);
+  });
+}
+
 bool Steps::sends(const Footprint& cells) const {
   return std::ranges::any_of(with_blocks_, [&](const WithBlocks& step) {
     return overlap(step.reads, cells.hull()) && step->holds_send() &&

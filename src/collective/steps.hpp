@@ -70,6 +70,8 @@ class Steps {
 
   /// Whether an open step writes any of these addresses, but for one of that schedule.
   bool fills(const Footprint& cells, const Schedule* except) const;
+  /// The same, but for a plan in place that is only released, into which nothing lands yet.
+  bool fills_now(const Footprint& cells) const;
   /// Whether one that is started or marked ready reads any.
   bool sends(const Footprint& cells) const;
   /// Whether an open step reads or writes any, or will once it starts.

@@ -9,15 +9,15 @@ namespace {
 
 [[noreturn]] void refuse(std::string_view subject, std::string_view claimed) {
   throw Error(Code::invalid_argument,
-              fmt::format("{} overlaps {}; wait for that step first", subject, claimed));
+              fmt::format("{} overlaps {}; start and wait for that step first, or release it later",
+                          subject, claimed));
 }
 
 }  // namespace
 
-void Claims::check_not_filled(const Footprint& cells, std::string_view subject,
-                              const Schedule* own_plan, const HaloExchange* own_halo) const {
-  if (steps_.fills(cells, own_plan))
-    refuse(subject, "the receive area of a released or started plan");
+void Claims::check_not_filled(const Footprint& cells, std::string_view subject, bool is_by_plan,
+                              const HaloExchange* own_halo) const {
+  if (is_by_plan) refuse(subject, "the receive area of a released or started plan");
   for (const HaloExchange* halo : halos_.claiming()) {
     if (halo != own_halo && halo->fills(cells))
       refuse(subject, "the margins of a released or started halo");
@@ -25,17 +25,17 @@ void Claims::check_not_filled(const Footprint& cells, std::string_view subject,
 }
 
 void Claims::check_read(const Footprint& cells, std::string_view subject) const {
-  check_not_filled(cells, subject, nullptr, nullptr);
+  check_not_filled(cells, subject, steps_.fills_now(cells));
 }
 
 /// A halo copies what it sends as it starts, so it claims only its margins.
 void Claims::check_write(const Footprint& cells, std::string_view subject) const {
-  check_read(cells, subject);
+  check_not_filled(cells, subject, steps_.fills(cells, nullptr));
   if (steps_.sends(cells)) refuse(subject, "the `send` of a plan that is started or marked ready");
 }
 
 void Claims::check_send(const Schedule& schedule) const {
-  check_not_filled(schedule.reads(), "`send`", &schedule, nullptr);
+  check_not_filled(schedule.reads(), "`send`", steps_.fills(schedule.reads(), &schedule));
 }
 
 void Claims::check_receive(const Schedule& schedule) const {
@@ -45,7 +45,8 @@ void Claims::check_receive(const Schedule& schedule) const {
 void Claims::check_send(const HaloExchange& halo, ScatteredBlock::Arrays arrays) const {
   if (!shares_any(arrays, halo)) return;
   halo.any_section(&HaloLink::send, arrays, [&](const Footprint& cells) {
-    return check_not_filled(cells, "halo: what it would send", nullptr, &halo), false;
+    return check_not_filled(cells, "halo: what it would send", steps_.fills_now(cells), &halo),
+           false;
   });
 }
 

@@ -16,7 +16,7 @@ class Claims {
  public:
   Claims(const Steps& steps, const Halos& halos) : steps_(steps), halos_(halos) {}
 
-  /// Nothing may be read that an open step fills.
+  /// For a call that has read them when it returns. It may read nothing that is being filled.
   void check_read(const Footprint& cells, std::string_view subject) const;
   /// Nothing may be written that one fills or sends from.
   void check_write(const Footprint& cells, std::string_view subject) const;
@@ -32,8 +32,8 @@ class Claims {
   bool has_started_step() const;
 
  private:
-  void check_not_filled(const Footprint& cells, std::string_view subject, const Schedule* own_plan,
-                        const HaloExchange* own_halo) const;
+  void check_not_filled(const Footprint& cells, std::string_view subject, bool is_by_plan,
+                        const HaloExchange* own_halo = nullptr) const;
   bool shares_any(ScatteredBlock::Arrays arrays, const HaloExchange& own) const;
 
   const Steps& steps_;

@@ -118,8 +118,11 @@ void expect_refused_or_right(TestJob& job, Ring& ring, const Call& first, Verb v
   SCOPED_TRACE(first.name + ", verb " + std::to_string(static_cast<int>(verb)) + ", " +
                second.name);
   const Cells held = first.keeps_reading && verb != Verb::release ? first.reads : Cells();
-  const bool conflicts =
-      (first.writes & (second.reads | second.writes)).any() || (held & second.writes).any();
+  // Nothing lands before the start of a plan in place, which helps those who copy at once.
+  const bool copies = second.name.ends_with("halo") || second.name.ends_with("checkpoint");
+  const bool may_read = copies && first.name.ends_with("in place") && verb != Verb::start;
+  const Cells touched = second.writes | (may_read ? Cells() : second.reads);
+  const bool conflicts = (first.writes & touched).any() || (held & second.writes).any();
   ring.fill();
   if (verb == Verb::start) first.run();
   if (!conflicts) second.run();
@@ -152,6 +155,19 @@ TEST(Claims, EachPairOfCallsIsRefusedOrGivesWhatTheyGiveInTurn) {
       }
     }
   }
+}
+
+TEST(HookedClaims, ACheckpointThatOneRankCannotMakeIsRefusedOnAll) {
+  TestJob job;
+  const std::array mine{job.rank()};
+  std::vector<int> all(job.rank() == 0 ? job.size() : 0);
+  job.before_checkpoint([&] { job.world().barrier(); });
+  Plan plan = job.world().plan(make_exchange(Pattern::gather, mine, all));
+  plan.start();
+  EXPECT_TRUE(fails(Code::invalid_argument, "overlaps", [&] { job.checkpoint(1, all); }));
+  plan.wait();
+  job.checkpoint(1, all);
+  EXPECT_EQ(job.restore(all), 1);
 }
 
 TEST(Claims, NothingLandsInSendBeforeAPlanStarts) {

@@ -100,6 +100,39 @@ TEST(NamedArrays, AMarginComesFromItsOwnBoxOrElseFromTheOneThatItFaces) {
   }
 }
 
+/// Ranks count from the far end, and each one's padding reaches beyond the grid.
+TEST(NamedArrays, PaddingNeverReplacesABoundary) {
+  TestJob job;
+  const int n = job.size();
+  const Decomposition grid(job.world(), {n}, {n - 1 - job.rank(), 1});
+  std::vector<int> u(3 + 20, -1);
+  std::ranges::fill_n(u.begin(), 3, 7);
+  job.checkpoint(1, named("u", u, grid, {.margins = 1, .margins_after = 21}));
+  const Decomposition whole(job.world(), {n}, job.rank() == 1 ? GridBox{0, n} : GridBox{});
+  std::vector<int> all(n + 2, job.rank() == 1 ? 0 : 7);
+  EXPECT_TRUE(job.restore(named("u", all, whole, {.margins = 1})));
+  EXPECT_THAT(all, testing::Each(7));
+}
+
+TEST(NamedArrays, TwoFieldsInOneArrayKeepTheirBoxes) {
+  TestJob job;
+  const int me = job.rank();
+  const int last = job.size() - 1;
+  for (const int shift : {0, 1}) {
+    const int first = std::max(4 * me - shift, 0);
+    const int n = 4 + (me == last ? shift : 0) - (me == 0 ? shift : 0);
+    const Decomposition grid(job.world(), {4 * job.size()}, {first, n});
+    std::vector<int> right(2 * n);
+    for (int at = 0; at < 2 * n; ++at) right[at] = 100 * (at / n + 1) + first + at % n;
+    std::vector<int> both = shift == 0 ? right : std::vector<int>(2 * n);
+    const auto u = named("u", both, grid, {.margins = 0, .margins_after = n});
+    const auto v = named("v", both, grid, {.margins = n, .margins_after = 0});
+    if (shift == 0) job.checkpoint(1, u, v);
+    EXPECT_TRUE(job.restore(u, v));
+    EXPECT_EQ(both, right);
+  }
+}
+
 TEST(NamedArrays, AStructureIsNoNumberOfItsSize) {
   TestJob job;
   const auto grid = Decomposition::even(job.world(), {job.size()});
