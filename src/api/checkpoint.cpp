@@ -115,13 +115,15 @@ void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const s
 void Job::checkpoint_bytes(std::uint64_t step, std::span<const std::span<const std::byte>> arrays,
                            std::span<const ArrayForm> forms, std::span<const ArrayName> names) {
   const detail::Language language = std::exchange(caller, detail::Language::cpp);
+  check();
+  // First, since a call that only this rank repeats must not have run the hooks.
+  std::vector<std::span<std::byte>> unwritten;
+  for (const Bytes array : arrays)
+    unwritten.emplace_back(const_cast<std::byte*>(array.data()), array.size());
+  GivenParts given = describe_arrays("checkpoint", unwritten, forms, names, size());
   run_hooks(*this, *std::shared_ptr(session_));
   Team::State& world = *world_.state_;
   world.run_whole("checkpoint", [&] {
-    std::vector<std::span<std::byte>> unwritten;
-    for (const Bytes array : arrays)
-      unwritten.emplace_back(const_cast<std::byte*>(array.data()), array.size());
-    GivenParts given = describe_arrays("checkpoint", unwritten, forms, names, size());
     std::optional<Error> refusal;
     try {
       check_unclaimed(*session_, given, Operation::checkpoint);

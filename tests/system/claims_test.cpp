@@ -166,6 +166,10 @@ TEST(HookedClaims, ACheckpointThatOneRankCannotMakeIsRefusedOnAll) {
   plan.start();
   EXPECT_TRUE(fails(Code::invalid_argument, "overlaps", [&] { job.checkpoint(1, all); }));
   plan.wait();
+  if (job.rank() == 0) {
+    EXPECT_TRUE(
+        fails(Code::invalid_argument, "needs a name", [&] { job.checkpoint(1, named("", all)); }));
+  }
   job.checkpoint(1, all);
   EXPECT_EQ(job.restore(all), 1);
 }
