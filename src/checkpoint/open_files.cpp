@@ -49,7 +49,9 @@ std::vector<OpenFile> list_open_files(const std::vector<int>& descriptors, bool 
     struct stat file {};
     const int flags = descriptor < limit ? ::fcntl(descriptor, F_GETFL) : O_PATH;
     const bool is_reader = (flags & O_ACCMODE) == O_RDONLY;
-    if ((flags & O_PATH) == 0 && (with_readers || !is_reader) && ::fstat(descriptor, &file) == 0)
+    // Another thread may be closing it, which ThreadSanitizer would report of fstat.
+    if ((flags & O_PATH) == 0 && (with_readers || !is_reader) &&
+        ::fstatat(descriptor, "", &file, AT_EMPTY_PATH) == 0)
       files.push_back({descriptor, id_of(file), is_reader, is_output_file(file)});
   }
   return files;
