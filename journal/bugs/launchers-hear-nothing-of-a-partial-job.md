@@ -18,6 +18,8 @@ From there the path is the one of a checkpoint whose holders are lost: the resto
 A second tester (a model) found the mirror image. A job had all ranks only while it was small, grew beside a full disk, and the larger job took an old step from there.
 So every job with a folder waits for the disk before it moves, once its run has had such a checkpoint.
 
+That tester also found a new bug in the fix: a growth stopped two coupled jobs at different steps. So a run grows only if one such job has had checkpoints, and none leaves a slow machine.
+
 | Option | Outcome |
 |---|---|
 | Compare memory with the folder in each restore | A restart from memory would wait for a stalled disk. |

@@ -3,7 +3,8 @@
 //   changing_rank ATTEMPTS   A letter for each: `a` for all, `o` for one. Each makes two
 //                            checkpoints, and all but the last are then killed.
 //   changing_rank            Rank 0 alone makes checkpoints until the file "end" exists. While the
-//                            file "all_of_3" exists, three ranks make them together.
+//                            file "all_of_3" exists, three ranks make them together. With the
+//                            file "pair", rank 1 has a job of its own too.
 
 #include <unistd.h>
 
@@ -40,11 +41,13 @@ int main(int argc, char** argv) try {
   const bool has_all = attempts.empty()
                            ? number_in("LANDFALL_SIZE") == 3 && std::filesystem::exists("all_of_3")
                            : attempts.at(attempt) == 'a';
-  if (!has_all && number_in("LANDFALL_RANK") != 0) {
+  const int rank = number_in("LANDFALL_RANK");
+  if (!has_all && rank > (std::filesystem::exists("pair") ? 1 : 0)) {
     while (!std::filesystem::exists("left")) ::usleep(10'000);
     return 0;
   }
   landfall::Job job(has_all ? landfall::detect_bootstrap() : std::make_unique<Alone>());
+  if (!has_all && rank == 1) job.set_name("air");
   std::uint64_t step = 0;
   const auto state = landfall::named("step", step);
   job.restore(state);

@@ -59,12 +59,17 @@ class GrowthTest(DiskTest):
 
     def shrink(self):
         jobs = [self.boot(node) for node in range(4)]
-        jobs[0].await_text("confirmed 2 ")
+        for job in jobs[:2 if (self.folder / "pair").exists() else 1]:
+            job.await_text("confirmed 2 ")
         self.kill_launcher(jobs.pop())
         # As MPI would end it. The job itself has no rank there.
-        self.signal_all(self.processes("changing_rank", rank=0), signal.SIGKILL)
+        self.signal_all(self.processes("changing_rank"), signal.SIGKILL)
         jobs[0].await_text(" of 3\n", 2)
         return jobs
+
+    def outlast_a_growth(self, job):
+        """It is due a second after the return, and a step takes 20 ms or more."""
+        job.await_text("confirmed", job.text.count("confirmed") + 200)
 
     def grows_and_loses_no_step(self, jobs):
         jobs[0].await_text("restored", 3)
@@ -80,6 +85,15 @@ class Growth(GrowthTest):
     def test_it_grows_again_and_loses_no_step(self):
         self.grows_and_loses_no_step(self.shrink() + [self.boot(3)])
 
+    def test_two_jobs_side_by_side_are_not_stopped_for_it(self):
+        (self.folder / "pair").touch()
+        jobs = self.shrink()
+        jobs[1].await_text(" of 3\n", 2)
+        jobs.append(self.boot(3))
+        self.outlast_a_growth(jobs[0])
+        (self.folder / "end").touch()
+        self.assertNotIn("machines have returned", "".join(map(self.succeeds, jobs)))
+
 
 class GrowthOnFullDisks(GrowthTest):
     VARIABLES = {"LD_PRELOAD": str(BIN / "libfailing_disk.so")}
@@ -89,9 +103,7 @@ class GrowthOnFullDisks(GrowthTest):
         jobs = self.shrink()
         (self.folder / "full").touch()
         jobs.append(self.boot(3))
-        # A growth is due a second after the return, and a step takes 20 ms or more.
-        steps = jobs[0].text.count("confirmed")
-        jobs[0].await_text("confirmed", steps + 200)
+        self.outlast_a_growth(jobs[0])
         (self.folder / "full").unlink()
         self.assertEqual(jobs[0].text.count("restored"), 2, jobs[0].text)
         self.grows_and_loses_no_step(jobs)

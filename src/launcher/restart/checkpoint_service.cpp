@@ -240,7 +240,8 @@ bool CheckpointService::serve(int rank, const Fields& request, pid_t sender, Fd 
     attempt_.refusal.clear();
   } else if (is_message(request, kFetchRequest, 7)) {
     require_attached();
-    attempt_.has_been_asked_for_base = true;
+    // Before its first restart, others may run beside a Job of only some ranks unbeknown.
+    attempt_.may_move |= !request[2].empty() || attempt_.shortfall > 0;
     // A Job of only some ranks has no number here, and goes by its name.
     attempt_.jobs_with_checkpoints.insert(request[request[2].empty() ? 3 : 2]);
     answer_fetch(rank, request, std::move(attached));

@@ -62,7 +62,7 @@ class CheckpointService {
   /// a script from its top, where an earlier Job would find its checkpoint replaced.
   void set_wants_to_move(bool wants) {
     attempt_.wants_to_move =
-        wants && attempt_.has_been_asked_for_base && attempt_.jobs_with_checkpoints.size() == 1;
+        wants && attempt_.may_move && attempt_.jobs_with_checkpoints.size() == 1;
   }
   bool asked_to_move() const { return attempt_.asked_to_move; }
   bool have_stopped_to_move() const { return attempt_.have_stopped_to_move; }
@@ -108,7 +108,7 @@ class CheckpointService {
     int refused_rank = 0;
     std::uint64_t newest = 0;  ///< The highest sequence that a rank has stored.
     std::set<std::string> jobs_with_checkpoints{};  ///< They have asked for one, or made one.
-    bool has_been_asked_for_base = false;
+    bool may_move = false;  ///< A Job has asked for the base, and so would restore it.
     bool wants_to_move = false;
     bool asked_to_move = false;
     bool have_stopped_to_move = false;

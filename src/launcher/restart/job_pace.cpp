@@ -87,6 +87,8 @@ void JobPace::judge_growth() {
   if (!is_shrunk() || !self_.outlook.allows_move || !budget_.may_restart() ||
       state_.awake < spares_changed_at_ + kGathering)
     return;
+  // Jobs side by side would be stopped at different steps, and may be parts of one model.
+  if (self_.headway.unheld.size() > 1) return;
   std::set<int> welcome;
   for (const int spare : self_.outlook.spares) {
     if (!plan_.barred.contains(spare) || state_.awake >= state_.phase_since + kSecondChance)
