@@ -301,7 +301,7 @@ contains
     integer(c_int64_t) :: offset(MOST), count(MOST), spare, before, layers
     integer :: n, d, axis, order(MOST)
     logical :: is_settled
-    character(200) :: complaint
+    character(200) :: complaint, advice
 
     n = grid%dimensions
     order = array%order
@@ -336,8 +336,10 @@ contains
       if (before < 0 .or. before > spare) then
         status = rejected(name // trim(complaint) // ", which do not fit")
       else if (.not. is_settled) then
+        write (advice, "(a, i0, a, *(i0, :, ', '))") "Here it counts from ", array%lower(d), &
+          ", and equal margins would be first=[", array%lower(:n) + (array%extents(:n) - count(n + 1 - order(:n))) / 2
         status = rejected(name // trim(complaint) // ", and its bounds do not show equal margins. " // &
-          "Give lf_grid_array the subscripts of the box's first cell, as in first=[1, 1]")
+          "Give lf_grid_array the subscripts of the box's first cell. " // trim(advice) // "]")
       end if
     end do
   end function

@@ -15,6 +15,6 @@
 
 **Still open.** Ranks do not compare the shape of the layers in a transpose whose two arrays differ in their number of dimensions. `lf_halo_run(halo, u)` cannot see the bounds of `u`, and a checkpoint that C or C++ made without names has no extents to compare.
 
-**Cost.** A Fortran program whose arrays count from 1 within their margins, or are bytes, must add `first=` where it plans or names them. It is told so.
+**Cost.** A Fortran program whose arrays count from 1 within their margins, or are bytes, must add `first=` where it plans or names them. The error gives the `first` that means equal margins. At first it gave a fixed example, which another tester followed into wrong cells, since a section counts from 1.
 
 **Tests.** `fortran.grid_arrays`, `NamedArrays.AStructureIsNoNumberOfItsSize` and `NamedArrays.NoLayersAreSavedMovedAndToldFromSome`.

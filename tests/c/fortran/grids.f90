@@ -106,7 +106,7 @@ contains
     call lf_plan_halo(grid, [lf_grid_array(padded)], [1, 1], halo, stat=stat)
     call check_error(stat, LF_INVALID_ARGUMENT, "its bounds do not show equal margins")
     call lf_checkpoint(job, step, [lf_named("u", lf_grid_array(plain), grid)], stat)
-    call check_error(stat, LF_INVALID_ARGUMENT, "its bounds do not show equal margins")
+    call check_error(stat, LF_INVALID_ARGUMENT, "counts from 1, and equal margins would be first=[3, 3]")
     call lf_plan_halo(grid, [lf_grid_array(plain)], [2, 2], halo)
     call lf_halo_free(halo)
 
