@@ -137,6 +137,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [review-of-three-judges](review-of-three-judges.md) | Whether three loosened judges are right. | |
 | [flaky-tests](flaky-tests.md) | What made tests fail now and then, and whether the product or the test was wrong. | |
 | [ci-time](ci-time.md) | Where the time of CI went, and which of its work may overlap. | |
+| [later-features](later-features.md) | What a refused change holds, and which of its fixes were taken. | |
 
 ## Measurements
 
