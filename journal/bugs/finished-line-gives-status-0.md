@@ -17,6 +17,8 @@ anything. The messages by which ranks, writers and launchers agreed on a repeat 
 part of the line, so members that share a command stay apart. With a name, the working folder is no part of it, so a spare
 with a folder of its own is refused at once too. A job's end counts without a checkpoint. `--resume-as` takes `DIR/OLD` even if it has finished.
 
+A tester then found that `--resume-as` for a job that had finished without a checkpoint took those of its neighbour, the only unfinished one. Such a job is now reopened as it is.
+
 **Options that were dropped.**
 
 - A fingerprint of the input: a model may read any file or variable.

@@ -20,10 +20,15 @@
 
 **Cost.**
 
-- A lost write of any process, on one of those file systems, ends the run. That includes one from before the job of which nobody has been told, and the failed write of a checkpoint itself. A full disk is no such loss, since `write` or `close` reports it.
+- A lost write of any process, on one of those file systems, ends the run. That includes one from before the job of which nobody has been told, which only a sync before each launch could tell apart. A full disk is no such loss, since `write` or `close` reports it.
 - On several machines, a rank that writes even a log waits for one `syncfs` in each checkpoint, but not on NFS or FUSE. Not timed on a cluster.
-- On FUSE each writer lists the whole working folder for each checkpoint that it writes.
+- On FUSE each writer searches the working folder for each checkpoint, the newest folders first, for up to 2 s. Without that limit, 15,000 old folders kept every checkpoint from the disk. The limit has no test in the project yet.
 
-**Still open.** A rank gives up its own sync after `--grace`. If its machine is lost while that disk stalls, its files may be too.
+**What the first fix broke.** A tester found that it took every failure of the checkpoints' disk for lost output, so a dead one failed a
+finished run, and a stalled one held the launcher for ever. That disk now counts only if recent files of the user lie near the folder, and the wait for it
+at the end is limited. The fix had also missed results in a rank's own working folder, which the rank now checks as it exits. And on FUSE it walked only the folder of the first registered file, where it now walks the one above all of them.
+Where only one writer is told of a loss, another took it for lost and wrote its part. The first now leaves a note in the claim's folder.
 
-**Test.** `restart.syncs`.
+**Still open.** On FUSE, a folder cannot be removed while the writer has one of its files open for `fsync`, so a model's `rmdir` may fail. The ranks would have to wait for that search within the checkpoint. A stand-in may be sooner than a slow sync that then fails. Files in the folders that a search on FUSE does not reach are not synced, and the job says so. A registered file's file system is watched only from the first checkpoint on, so another process's `syncfs` can hide an earlier loss there. A lost write goes unnoticed on a file system that only a redirection names, or far from the checkpoints on theirs. A rank gives up its own sync after `--grace`. If its machine is lost while that disk stalls, its files may be too.
+
+**Test.** `restart.syncs`, `restart.upkeep.Sshfs`.

@@ -317,6 +317,7 @@ std::optional<std::uint64_t> DiskCopies::step_on_disk() {
 
 std::uint64_t DiskCopies::sequence_on_disk() {
   const disk::DrainStatus status = line_->status();
+  abort_if_output_is_lost();
   return job_.world().allreduce(job_.rank() == 0 ? status.sealed : 0, Reduction::max);
 }
 

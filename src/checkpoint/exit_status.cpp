@@ -1,5 +1,7 @@
 #include "checkpoint/exit_status.hpp"
 
+#include <fmt/format.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -21,10 +23,21 @@ std::atomic<pid_t> watched_process = 0;
 std::atomic<pid_t> guarded_process = 0;
 std::atomic<bool> is_past_destructors = false;
 
+/// The launcher hears of lost writes only in its own working folder and that of the checkpoints.
+bool works_beside_launcher(const LauncherLink& link) {
+  ucred launcher{};
+  socklen_t size = sizeof launcher;
+  ::getsockopt(link.socket, SOL_SOCKET, SO_PEERCRED, &launcher, &size);
+  std::error_code ignored;
+  return std::filesystem::equivalent(".", fmt::format("/proc/{}/cwd", launcher.pid), ignored);
+}
+
 void secure_results() {
   if (const auto loss = flush_output([] {})) throw Error(Code::startup, "the program " + *loss);
   // The script that calls `landfall finish` can sync only its own machine.
-  if (!find_link()) disk::sync_results(settings_from_environment().checkpoint_dir);
+  if (const auto link = find_link(); link && works_beside_launcher(*link)) return;
+  const Settings settings = settings_from_environment();
+  disk::sync_results(settings.checkpoint_dir, settings.grace);
 }
 
 void handle_exit(int status, void* /*argument*/) noexcept try {

@@ -301,12 +301,17 @@ void Outputs::require_declared(detail::Language language) {
 
 std::vector<std::string> Outputs::folders() {
   const std::scoped_lock lock(mutex_);
-  std::map<dev_t, std::string> by_device;
-  for (const auto& [path, file] : files_) {
-    if (file.synced.st_mode != 0) by_device.emplace(file.synced.st_dev, path.parent_path());
-  }
   std::set<std::string> all{folder_, path_of_folder()};
-  for (const auto& [device, folder] : by_device) all.insert(folder);
+  // On FUSE only what lies below these is synced, so one of them is above all of a device's files.
+  std::map<dev_t, Path> above;
+  for (const auto& [path, file] : files_) {
+    if (file.synced.st_mode == 0) continue;
+    const auto [found, is_new] = above.emplace(file.synced.st_dev, path.parent_path());
+    Path& folder = found->second;
+    if (is_new) all.insert(folder);  // With a second mount, the other may be on another device.
+    while (std::ranges::mismatch(folder, path).in1 != folder.end()) folder = folder.parent_path();
+  }
+  for (const auto& [device, folder] : above) all.insert(folder);
   return {all.begin(), all.end()};
 }
 

@@ -189,16 +189,23 @@ int resume_as(const std::string& dir, const std::string& name) {
   // Other jobs' folders may be closed. These two throw if they are.
   for (const std::string& each : {parse_job_name(name), std::string()})
     storage.list(Folder(storage, dir, each).path());
+  const auto named = std::ranges::find(jobs, parse_job_name(name), &Folder::job_name);
+  std::optional<Folder> short_run;
+  if (named != jobs.end() && (named->has_ended() || named->is_reopened())) short_run = *named;
   std::erase_if(jobs, [](const Folder& each) { return !each.has_sealed(); });
   auto source = std::ranges::find(jobs, parse_job_name(name), &Folder::job_name);
   if (source == jobs.end()) source = std::ranges::find(jobs, "", &Folder::job_name);
   // `dir` picks a job if it is that job's own folder.
   if (source == jobs.end() && !jobs.empty() && std::filesystem::equivalent(jobs.back().path(), dir))
     source = jobs.end() - 1;
-  // A finished run may be an earlier member of an ensemble.
-  const auto is_unfinished = [](const Folder& each) { return !each.is_finished(); };
+  // A finished run may be an earlier member of an ensemble, and a reopened one of the same line.
+  const auto is_unfinished = [&](const Folder& each) {
+    return !each.is_finished() && !(short_run && each.is_reopened());
+  };
   if (source == jobs.end() && std::ranges::count_if(jobs, is_unfinished) == 1)
     source = std::ranges::find_if(jobs, is_unfinished);
+  // One that has ended before its first checkpoint begins again.
+  if (source == jobs.end() && short_run) source = jobs.insert(jobs.end(), *short_run);
   const auto owner = source == jobs.end() ? std::nullopt : find_owner(*source, true);
   if (!owner) {
     throw Error(Code::invalid_argument, fmt::format("{} holds no checkpoint of job '{}', of a job "
@@ -206,7 +213,7 @@ int resume_as(const std::string& dir, const std::string& name) {
                                                     "To pick one, give its own folder, DIR/NAME",
                                                     dir, name));
   }
-  if (!source->newest()) {
+  if (source->has_sealed() && !source->newest()) {
     throw Error(Code::invalid_argument, fmt::format("every checkpoint in {} is damaged or missing",
                                                     source->path().string()));
   }

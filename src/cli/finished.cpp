@@ -31,7 +31,8 @@ std::vector<disk::Folder> find_jobs(disk::Storage& storage, const std::string& d
 int answer_for_last_program(disk::Storage& storage) {
   const std::optional<Fields> jobs = ask_about_last_program();
   if (!jobs) return 1;
-  disk::sync_results(settings_from_environment().checkpoint_dir);
+  const Settings settings = settings_from_environment();
+  disk::sync_results(settings.checkpoint_dir, settings.grace);
   for (const std::string& job : *jobs) {
     const Fields fields = unpack(job);
     const disk::Folder folder(storage, fields.at(0), fields.at(1));
@@ -65,7 +66,7 @@ int run_finish(const std::string& dir) {
     log_line("{} has stopped before its end", disk::name_job(job.job_name()));
     return kStoppedStatus;
   }
-  disk::sync_results(jobs.front().root());
+  disk::sync_results(jobs.front().root(), settings_from_environment().grace);
   for (const disk::Folder& job : jobs) {
     mark_finished(job);
     if (!job.is_finished()) return kStoppedStatus;  // An earlier release has recorded a failure.

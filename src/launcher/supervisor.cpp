@@ -24,8 +24,8 @@ constexpr Duration kTimeToWakeAll = 2s;
 constexpr Duration kSyncPoll = 5ms;
 constexpr std::string_view kEngineName = "landfall-engine";
 
-void sync_all(const std::string& root) {
-  disk::sync_results(root);
+void sync_all(const Settings& settings) {
+  disk::sync_results(settings.checkpoint_dir, settings.grace);
   if (!OutputReceipt(OutputReceipt::kSynced).await())
     throw Error(Code::startup, "`landfall run` has not synced the last output");
 }
@@ -179,7 +179,7 @@ bool Supervisor::awaits_last_output(Time now) {
 bool Supervisor::awaits_sync() try {
   if (settings_.checkpoint_dir.empty() && outcome_.programs().ended_jobs().empty()) return false;
   if (!leftovers_ || !leftovers_->are_gone()) return true;  // A filter may still hold results.
-  if (!sync_) sync_ = begin_aside([root = settings_.checkpoint_dir] { sync_all(root); });
+  if (!sync_) sync_ = begin_aside([settings = settings_] { sync_all(settings); });
   if (!sync_->valid()) return false;
   if (sync_->wait_for(0s) != std::future_status::ready) return true;
   sync_->get();

@@ -45,7 +45,8 @@ class Requeues(SlurmTest):
         text = self.run_task("exec saving_rank restore save=3", options("sea"), f"""({AWAIT_END})
             {SUBMIT} {options("sea")} {SCRIPT} /bin/false
             {SUBMIT} {options("ice")} {SCRIPT} saving_rank save=5""")
-        self.assertEqual(text.count("state=COMPLETED"), 4, text)  # The first is listed twice.
+        self.assertEqual(text.count("state=COMPLETED"), 3, text)  # The first is listed twice.
+        self.assertEqual((text.count("state=FAILED"), text.count("has finished before")), (1, 1))
         self.assertEqual(text.count("saved 5"), 2, text)
 
     def test_shifts_go_on_under_export_and_fail_once_the_allocations_are_used_up(self):

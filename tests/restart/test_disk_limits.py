@@ -52,7 +52,7 @@ class Leaving(RankTest):
         self.touch("go")
         self.assertEqual(first.finish(), 1, first.text)
         second.process.kill()
-        second.finish()
+        self.await_end_of_all()
 
 
 class Descriptors(RankTest):

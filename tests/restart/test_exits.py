@@ -164,6 +164,16 @@ class Repeats(ExitTest):
         text = self.assert_refuses("holds a finished run", steps="restore barrier")
         self.assertNotIn("--resume-as", text)
 
+    def test_such_a_job_is_reopened_without_the_checkpoints_of_its_neighbour(self):
+        def run():
+            return self.succeeds(self.launch(
+                f"--checkpoint-dir {self.dir}", "sh", "-c", f"LANDFALL_JOB=spinup {SAVER} restore "
+                f"&& LANDFALL_JOB=main {SAVER} restore save=5"))
+        run()
+        for name in "main", "spinup", "spinup":
+            self.succeeds(self.start(LANDFALL, "checkpoints", self.dir, "--resume-as", name))
+        self.assertRegex(run(), "(?s)restored nothing.*restored 5 whole")
+
     def test_a_finished_run_can_get_a_new_name(self):
         self.run_saver("--nodes 2", "save=1", name="spinup")
         self.succeeds(self.start(LANDFALL, "checkpoints", self.dir / "spinup", "--resume-as=sea"))

@@ -57,7 +57,7 @@ class LostWrites(FailingDiskTest):
         self.assert_restores(1, "--nodes 1", 1)
 
     def test_the_run_ends_without_a_restart(self):
-        job = self.saver("--max-restarts 1", self.STEPS + "save_until=never#0")
+        job = self.saver("--max-restarts 1 --grace 1000s", self.STEPS + "save_until=never#0")
         self.lose_a_write(job)
         self.assert_goes_back(job)
 
@@ -73,6 +73,13 @@ class LostWrites(FailingDiskTest):
         wait_for(lambda: not self.processes("saving_rank"), "the rank's end")
         self.mend("stalled")
         self.assert_goes_back(job)
+
+    def test_no_other_node_stands_in_for_the_one_that_was_told(self):
+        job = self.saver("--nodes 2", self.STEPS.replace("#0", "") + "wait_for_disk")
+        job.await_text("the disk has it", 2)
+        self.touch("lost_write", "go")
+        self.fails(job, "has lost a write")
+        self.assert_restores(1)
 
     def test_also_under_another_launcher(self):
         job = self.start(SAVER, *self.STEPS.replace("#0", "").split(),
@@ -98,24 +105,56 @@ class ImageTest(MountTest):
 
 
 class FailingDevices(ImageTest):
+    def thin_disk(self, name):
+        """It loses what is written beyond the room of its pool."""
+        pool = self.mount("mount", "-t", "tmpfs", "-o", "size=16m", "none",
+                          self.folder / f"{name}-pool").parent
+        image = self.make("ext4", pool / "thin", 64, "-b4096", "-N64", "-O^has_journal",
+                          "-econtinue", "-Elazy_itable_init=0,nodiscard")
+        subprocess.run(["fallocate", "-l6M", image], check=True)  # For the tables.
+        return self.mount_image(image, name)
+
+    def lose_a_write(self, disk, is_told=True):
+        (disk / "snapshot").write_bytes(b"x" * (20 << 20))
+        subprocess.run(["sync", "-f", disk] if is_told else ["sync", disk / "snapshot"],
+                       stderr=subprocess.DEVNULL)
+        subprocess.run(["mount", "-o", "remount,size=80m", f"{disk}-pool"], check=True)
+
     def test_a_lost_write_counts_even_if_another_process_is_told_first(self):
         for name, steps in ("checkpoint", "{} save=2"), ("end", "leave {}"):
             self.dir = self.dir.with_name(name)
-            pool = self.mount("mount", "-t", "tmpfs", "-o", "size=16m", "none",
-                              self.folder / f"{name}-pool").parent
-            image = self.make("ext4", pool / "thin", 64, "-b4096", "-N64", "-Jsize=4")
-            subprocess.run(["fallocate", "-l6M", image], check=True)  # For the journal and tables.
-            disk = self.mount_image(image, name)
+            disk = self.thin_disk(name)
             job = self.working_in(disk, "save=1 wait_for_disk "
                                   + steps.format(f"say=ready await_file=../go-{name}"))
             job.await_text("ready")
-            (disk / "snapshot").write_bytes(b"x" * (20 << 20))
-            subprocess.run(["sync", "-f", disk], stderr=subprocess.DEVNULL)
-            subprocess.run(["mount", "-o", "remount,size=80m", pool], check=True)
+            self.lose_a_write(disk)
             self.touch(f"go-{name}")
             self.fails(job, "has lost a write")
             self.assertEqual(self.start(LANDFALL, "finished", self.dir).finish(), 1)
             self.assertEqual(self.listing(), [(1, "whole")])
+
+    def test_a_result_that_is_lost_in_the_ranks_own_folder_fails_the_run(self):
+        disk = self.thin_disk("disk")
+        job = self.launch(f"--checkpoint-dir {self.dir}", "env", "-C", disk, SAVER, "save=1",
+                          "leave", "say=ready", "await_file=../go")
+        job.await_text("ready")
+        self.lose_a_write(disk, is_told=False)
+        self.touch("go")
+        self.fails(job)
+        self.assertIn("has lost a write", job.text)
+
+    def test_a_loss_on_the_disk_of_the_checkpoints_ends_the_run_only_if_that_holds_output(self):
+        for name in "with", "without":
+            disk = self.thin_disk(name)
+            self.dir = disk / "saved"
+            job = self.saver("--nodes 1", f"save=1 wait_for_disk await_file=go-{name} save=2")
+            job.await_text("the disk has it")
+            (disk / "snapshot").touch()
+            if name == "without":
+                os.chown(disk / "snapshot", 65534, 65534)
+            self.lose_a_write(disk)
+            self.touch(f"go-{name}")
+            self.assertEqual(job.finish() == 0, name == "without", job.text)
 
     def test_a_full_xfs_is_seen_though_it_shows_free_blocks(self):
         disk = self.mount_image(self.make("xfs", self.dir.with_name("image"), 300), "disk")
@@ -193,14 +232,26 @@ class PowerCuts(ImageTest):
         self.dir = self.cut_the_power() / "saved"
         self.assert_restores(1)
 
-    def test_closed_files_on_fuse(self):
+    def serve_by_fuse(self):
         if not shutil.which("sshfs") or not SFTP_SERVER.exists():
             self.skipTest("it needs sshfs and sftp-server")
         serve = self.folder / "serve"
         serve.write_text(f"#!/bin/sh\nexec {SFTP_SERVER}\n")
         serve.chmod(0o755)
-        client = self.mount("sshfs", "-o", f"ssh_command={serve}", f"none:{self.disk}",
-                            self.folder / "client").parent
+        return self.mount("sshfs", "-o", f"ssh_command={serve}", f"none:{self.disk}",
+                          self.folder / "client").parent
+
+    def test_closed_files_on_fuse_beside_any_registered_one(self):
+        client = self.serve_by_fuse()
+        for name in "ab":
+            (client / name).mkdir()
+        self.saver("--nodes 1", "restore " + " ".join(
+            f"register=client/{name}/log append=client/{name}/log" for name in "ab")
+            + f" append=client/b/snapshot {self.STEPS}").await_text("the disk has it")
+        self.assert_outlives_the_power("b/snapshot")
+
+    def test_closed_files_on_fuse(self):
+        client = self.serve_by_fuse()
         (client / "out").mkdir()
         (client / "out/snapshot").write_text("step 1\n")
         self.working_in(client, self.STEPS).await_text("the disk has it")

@@ -52,8 +52,7 @@ class Sshfs(SshfsTest):
     def test_nothing_is_started_while_the_disk_does_not_say_whether_the_line_has_finished(self):
         self.dir = self.machines[0]
         self.run_saver("--nodes 2", "say=began save=1")
-        servers = [int(each.name) for each in Path("/proc").glob("[0-9]*")
-                   if status_of(each.name, "Name") == "sshfs" and self.is_own(each)]
+        servers = self.servers()
         self.freeze(servers)
         try:
             job = self.saver("--nodes 2 --startup-timeout 2s", "say=began save=1")
@@ -74,6 +73,24 @@ class Sshfs(SshfsTest):
         self.touch("go")
         self.succeeds(job)
         self.assertEqual(self.listing(), [(3, "whole"), (2, "whole")])
+
+    def test_a_run_ends_well_though_the_disk_of_its_checkpoints_stalls_or_dies(self):
+        for self.dir, number in zip(self.machines, (signal.SIGSTOP, signal.SIGKILL)):
+            job = self.saver("--nodes 1 --grace 1s", f"save=1 leave say=left await_file={number}",
+                             name=number.name)
+            job.await_text("rank 0: left")
+            servers = self.servers()
+            self.signal_all(servers, number)
+            try:
+                self.touch(f"{number}")
+                job.await_text("its folder may not say so")
+            finally:
+                self.signal_all(servers, signal.SIGCONT)
+            self.succeeds(job)
+
+    def servers(self):
+        return [int(each.name) for each in Path("/proc").glob("[0-9]*")
+                if status_of(each.name, "Name") == "sshfs" and self.is_own(each)]
 
     def is_own(self, process):
         try:

@@ -6,9 +6,13 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <bit>
 #include <climits>
+#include <queue>
+#include <utility>
 
 #include "base/clock.hpp"
+#include "base/log.hpp"
 #include "checkpoint/disk/folder.hpp"
 
 namespace landfall::disk {
@@ -18,6 +22,8 @@ namespace {
 constexpr time_t kRecentSeconds = 3600;
 /// Some servers keep a file's time only to the second, or to two.
 constexpr Duration kCoarsestTime = std::chrono::seconds(2);
+/// A checkpoint must reach the disk before a job's time is up, whatever else lies in its folder.
+constexpr Duration kLongestSearch = std::chrono::seconds(2);
 /// The folder above the checkpoints may be everybody's.
 constexpr int kDepthBesideRoot = 2;
 
@@ -30,9 +36,13 @@ bool is_out_of_reach(int error) {
                                      std::generic_category().message(error)));
 }
 
+bool is_recent(const struct stat& file) {
+  return std::max(file.st_mtime, file.st_ctime) >= std::time(nullptr) - kRecentSeconds;
+}
+
 bool is_a_writers(const std::string& name) {
   return names_checkpoint(name) || name.starts_with("tmp-checkpoint-") ||
-         name.starts_with("claim-0");
+         name.starts_with("claim-0") || name.starts_with("new-claim-") || name == kWasWholeFile;
 }
 
 }  // namespace
@@ -57,8 +67,8 @@ void ClosedFiles::watch(const Path& folder) try { open(folder); } catch (const D
 
 void ClosedFiles::sync(const std::set<Path>& folders, const Path& root, Reach reach) {
   if (!loss_.empty()) throw LostOutput(loss_);
-  std::set<Path> all = folders;
-  if (!root.empty()) all.insert(root);
+  std::vector<Path> all(folders.begin(), folders.end());
+  if (!root.empty()) all.push_back(root);
   std::set<dev_t> done;
   bool has_closed_one = false;
   for (const Path& folder : all) {
@@ -67,43 +77,91 @@ void ClosedFiles::sync(const std::set<Path>& folders, const Path& root, Reach re
     if (system == nullptr) continue;
     const bool is_fuse = system->type == FUSE_SUPER_MAGIC;
     if (reach == Reach::own_cache && (is_fuse || system->type == NFS_SUPER_MAGIC)) continue;
-    if (done.insert(system->device).second) sync_whole(*system, folder);
+    const bool is_root = !root.empty() && &folder == &all.back();
+    if (done.insert(system->device).second) sync_whole(*system, folder, is_root);
     if (!is_fuse) continue;
-    sync_each(folder, system->device, INT_MAX);
-    if (folder == root) sync_each(root.parent_path(), system->device, kDepthBesideRoot);
+    const auto sync_file = std::bind_front(&ClosedFiles::sync_if_changed, this);
+    if (!walk(folder, system->device, INT_MAX, sync_file) && !std::exchange(has_told_, true)) {
+      log_line(
+          "{} is on FUSE, and has too many folders to search. Closed files are synced only in "
+          "those that have changed last",
+          folder.string());
+    }
+    if (is_root) walk(root.parent_path(), system->device, kDepthBesideRoot, sync_file);
   }
   if (has_closed_one) ::sync();  // A user may write below a folder that cannot be listed.
 }
 
-void ClosedFiles::sync_whole(const FileSystem& system, const Path& folder) {
-  if (TEMP_FAILURE_RETRY(::syncfs(system.folder.get())) == 0) return tick_();
+void ClosedFiles::sync_whole(const FileSystem& system, const Path& folder, bool is_only_root) {
+  const int error = TEMP_FAILURE_RETRY(::syncfs(system.folder.get())) == 0 ? 0 : errno;
+  tick_();
+  // A disk that has died may show nothing any more, so it is also searched now and then before.
+  if (is_only_root && system.type != FUSE_SUPER_MAGIC &&
+      (error != 0 || std::has_single_bit(++syncs_of_root_)))
+    look_for_output(folder, system.device);
+  if (error == 0) return;
   // NFS has told that to whoever closed the file, and it may well have been a checkpoint's.
-  if (system.type == NFS_SUPER_MAGIC && (errno == ENOSPC || errno == EDQUOT)) fail(folder, errno);
+  const bool was_told = system.type == NFS_SUPER_MAGIC && (error == ENOSPC || error == EDQUOT);
+  if (was_told || (is_only_root && !has_output_beside_root_)) fail(folder, error);
+  errno = error;
   lose(folder);
 }
 
-void ClosedFiles::sync_each(const Path& folder, dev_t device, int depth) {
+void ClosedFiles::look_for_output(const Path& root, dev_t device) try {
+  const auto note = [&](const Path& /*path*/, const struct stat& file) {
+    has_output_beside_root_ |= file.st_uid == ::geteuid() && is_recent(file);
+    return false;
+  };
+  for (const Path& each : {root, root.parent_path()}) {
+    if (!has_output_beside_root_) walk(each, device, kDepthBesideRoot, note);
+  }
+} catch (const DiskError&) {
+  // What was found before still counts.
+}
+
+bool ClosedFiles::walk(const Path& top, dev_t device, int depth, const Visit& visit) {
+  // By the time of their last change, since a new file changes its folder.
+  std::priority_queue<std::tuple<time_t, Path, int>> folders;
+  folders.emplace(0, top, depth);
+  for (Duration spent{}; !folders.empty();) {
+    if (spent > kLongestSearch) return false;
+    const auto [changed, folder, levels] = folders.top();
+    folders.pop();
+    const Time since = clock_now();
+    const auto entries = list(folder, device);
+    spent += clock_now() - since;
+    bool has_synced = false;
+    for (const auto& [path, status] : entries) {
+      if (S_ISREG(status.st_mode)) has_synced |= visit(path, status);
+      if (S_ISDIR(status.st_mode) && levels > 1) folders.emplace(status.st_mtime, path, levels - 1);
+      tick_();
+    }
+    if (has_synced) sync_one(folder);
+  }
+  return true;
+}
+
+std::map<Path, struct stat> ClosedFiles::list(const Path& folder, dev_t device) const {
+  std::map<Path, struct stat> entries;
   struct stat status {};
-  if (::stat(folder.c_str(), &status) != 0 || status.st_dev != device) return;
-  bool has_changed = false;
+  if (::stat(folder.c_str(), &status) != 0 || status.st_dev != device) return entries;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
        entry.increment(error), tick_()) {
     const Path& path = entry->path();
-    if (::lstat(path.c_str(), &status) != 0) {
-      if (!is_out_of_reach(errno) && errno != ESTALE) fail(path, errno);
-    } else if (S_ISREG(status.st_mode)) {
-      has_changed |= sync_if_changed(path, status);
-    } else if (S_ISDIR(status.st_mode) && depth > 1 && !is_a_writers(path.filename())) {
-      sync_each(path, device, depth - 1);
+    if (is_a_writers(path.filename())) continue;
+    if (::lstat(path.c_str(), &status) == 0) {
+      entries.emplace(path, status);
+    } else if (!is_out_of_reach(errno) && errno != ESTALE) {
+      fail(path, errno);
     }
   }
   if (error && !is_out_of_reach(error.value())) fail(folder, error.value());
-  if (has_changed) sync_one(folder);
+  return entries;
 }
 
 bool ClosedFiles::sync_if_changed(const Path& path, const struct stat& file) {
-  if (std::max(file.st_mtime, file.st_ctime) < std::time(nullptr) - kRecentSeconds) {
+  if (!is_recent(file)) {
     synced_.erase(path);
     return false;
   }

@@ -45,9 +45,16 @@ class ClosedFiles {
 
   /// Null if the folder is closed to this user.
   const FileSystem* open(const Path& folder);
-  void sync_whole(const FileSystem& system, const Path& folder);
+  /// Returns whether it has synced the file, whose folder is then synced too.
+  using Visit = std::function<bool(const Path&, const struct stat&)>;
+
+  /// A disk that holds only checkpoints may fail without harm to the run.
+  void sync_whole(const FileSystem& system, const Path& folder, bool is_only_root);
+  void look_for_output(const Path& root, dev_t device);
+  /// False if it has had to leave folders out.
+  bool walk(const Path& top, dev_t device, int depth, const Visit& visit);
+  std::map<Path, struct stat> list(const Path& folder, dev_t device) const;
   /// A FUSE server hears of fsync, but not of syncfs.
-  void sync_each(const Path& folder, dev_t device, int depth);
   bool sync_if_changed(const Path& path, const struct stat& file);
   void sync_one(const Path& path);
   [[noreturn]] void lose(const Path& path);
@@ -55,6 +62,9 @@ class ClosedFiles {
   std::function<void()> tick_;
   std::map<dev_t, FileSystem> systems_;
   std::map<Path, Synced> synced_;  ///< On FUSE.
+  std::uint64_t syncs_of_root_ = 0;
+  bool has_output_beside_root_ = false;
+  bool has_told_ = false;  ///< Of a walk that was cut short.
   std::string loss_;
 };
 

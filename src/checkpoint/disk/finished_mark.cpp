@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "checkpoint/aside.hpp"
 #include "checkpoint/disk/closed_files.hpp"
 
 namespace landfall::disk {
@@ -16,6 +17,20 @@ std::string name_line(std::uint64_t line) { return fmt::format("line-{:016x}", l
 /// It has no lock, since a stalled disk may keep its thread for ever.
 std::atomic<ClosedFiles*> watched_results = nullptr;
 
+/// The run must end even if the disk of its checkpoints has died or stalls. It gets no mark then.
+void sync_beside(const Path& root, Duration patience) try {
+  constexpr Duration kTick = std::chrono::milliseconds(50);
+  const auto has_moved = std::make_shared<std::atomic<bool>>(false);
+  auto done = begin_aside([=] { ClosedFiles([=] { *has_moved = true; }).sync({}, root); });
+  for (Duration waited{}; done.wait_for(kTick) != std::future_status::ready;) {
+    waited = has_moved->exchange(false) ? Duration() : waited + kTick;
+    if (waited >= patience) return;
+  }
+  done.get();
+} catch (const DiskError&) {
+  // No output was seen to be lost there.
+}
+
 }  // namespace
 
 void watch_results() {
@@ -24,11 +39,12 @@ void watch_results() {
   delete watched_results.exchange(files.release());
 }
 
-void sync_results(const Path& root) try {
+void sync_results(const Path& root, Duration patience) try {
   std::unique_ptr<ClosedFiles> files(watched_results.exchange(nullptr));
   if (!files) files = std::make_unique<ClosedFiles>();
   ::sync();
-  files->sync({"."}, root);  // Unlike sync, this reports errors.
+  files->sync({"."}, "");  // Unlike sync, this reports errors.
+  if (!root.empty()) sync_beside(root, patience);
 } catch (const std::runtime_error& error) {
   throw Error(Code::startup, fmt::format("cannot sync the results: {}", error.what()));
 }

@@ -14,7 +14,8 @@ namespace landfall::disk {
 void watch_results();
 /// Writes out all that this machine has cached, since results may lie anywhere. Throws Error if the
 /// file system of the working folder or of `root`, which may be empty, has lost a write.
-void sync_results(const Path& root);
+/// `root` may be silent for `patience`.
+void sync_results(const Path& root, Duration patience);
 
 /// Whether the folder's end is that of the Job with this id, and not of one that has superseded it.
 bool has_ended_as(const Folder& folder, std::uint64_t id);

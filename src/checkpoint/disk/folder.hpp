@@ -81,6 +81,8 @@ class Folder {
   std::optional<std::string> taken_mark(std::uint64_t number) const;
   /// Whether its job has left with nothing more to do, however the program then ended.
   bool has_ended() const;
+  /// Whether `--resume-as` is the last to have claimed it.
+  bool is_reopened() const { return claim(last_claim()).value_or(Claim{}).is_adoption(); }
   /// Whether its caller has then marked it.
   bool is_finished() const;
   /// Whether it has or had a record, which it gets only once all its parts are synced.

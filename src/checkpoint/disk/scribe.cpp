@@ -24,6 +24,7 @@ constexpr Duration kBetweenListings = 5ms;
 
 constexpr const char* kPassedOverFile = "passed-over";
 constexpr const char* kAbandonedFile = "abandoned";
+constexpr const char* kLostOutputFile = "lost-output";
 
 std::string name_part(int part) { return fmt::format("part-{}", part); }
 
@@ -111,12 +112,28 @@ bool Scribe::write_file(const Path& file, const std::function<bool(Storage::Outp
   return false;
 }
 
+void Scribe::sync_output(const Snapshot& snapshot, int part) {
+  const Path mark = tenancy_.lease().parent_path() / kLostOutputFile;
+  try {
+    // No restart would write those files again. The ranks have synced the ones that are registered.
+    storage_.sync_output(snapshot.output_folders, folder_.root());
+  } catch (const LostOutput&) {
+    try {
+      storage_.create(mark);  // Or another node would take this one for lost, and write its part.
+    } catch (const DiskError&) {
+      // That node is unlikely to fare better.
+    }
+    throw;
+  }
+  if (part != node_ && !snapshot.output_folders.empty() && exists(mark))
+    throw DiskError(EIO, "another node has lost output");
+}
+
 bool Scribe::write_part(const Snapshot& snapshot, int part,
                         const std::function<bool()>& is_wanted) {
   tenancy_.check();
   const Path home = folder_.path_of(tenancy_.key_of(snapshot.sequence));
-  // No restart would write those files again. The ranks have synced the ones that are registered.
-  storage_.sync_output(snapshot.output_folders, folder_.root());
+  sync_output(snapshot, part);
   storage_.make_folder(home);
   return write_file(home / name_part(part), [&](Storage::Output& output) {
     output.append(encode(describe_part(tenancy_.claim(), snapshot, part)));

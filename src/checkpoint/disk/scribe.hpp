@@ -82,6 +82,7 @@ class Scribe {
  private:
   /// `names` is the listing of its folder, which may come from a cache.
   bool exists(const Path& file, const std::vector<std::string>& names = {}) const;
+  void sync_output(const Snapshot& snapshot, int part);
   /// Renames it for sweep().
   void discard(const Path& path);
   /// Removes what has been renamed for that.

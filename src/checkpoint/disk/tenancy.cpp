@@ -177,7 +177,7 @@ void Tenancy::examine(std::uint64_t newest, Right right, const Patience& patienc
     require_owner(
         folder_, claim_.owner,
         allows_other_ranks_ || right == Right::resume || last.run_or_id() == claim_.run_or_id());
-  } else if (right == Right::none && !is_same_run) {
+  } else if (right == Right::none && !is_same_run && !last.is_adoption()) {
     check_neighbours();
   }
   if (has_ended && right == Right::none) check_end(last);
