@@ -6,7 +6,7 @@
 
 **Cause.** SIGPIPE stayed fatal, and a checkpoint is refused after lost output. A child inherits handlers.
 
-**Fix.** Once a process is asked to stop, a standard stream without a reader goes to `/dev/null`, and SIGPIPE does not end it. In any other process the handler gives the signal its old action.
+**Fix.** Once a process is asked to stop, a standard stream without a reader goes to `/dev/null`, and SIGPIPE does not end it. A forked child gets its old actions back at once. The handler alone did that at first, but ThreadSanitizer runs none in such a child.
 
 **Cost.** A stop's checkpoint may follow lines of standard output that nobody has read.
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <array>
@@ -40,7 +41,7 @@ void drop_unread_logs() {
 }
 
 void note_signal(int number, siginfo_t* info, void* context) {
-  // A forked child is no rank.
+  // A forked child is no rank, and may get a signal before it has its old actions back.
   const bool is_handled = ::getpid() == watching_process && (number != SIGPIPE || is_stopping);
   if (is_handled) {
     is_stopping = true;
@@ -63,6 +64,13 @@ struct sigaction action_of(int number) {
   return action;
 }
 
+void restore_actions() {
+  for (const int number : kSignals) {
+    if (action_of(number).sa_sigaction == note_signal)
+      ::sigaction(number, &earlier[number], nullptr);
+  }
+}
+
 /// The launcher keeps a SIGUSR1 for further attempts, wherever it has come.
 bool does_launcher_ask() {
   const auto link = find_link();
@@ -82,7 +90,8 @@ StopRequests::StopRequests() {
     end_.emplace(std::chrono::seconds(seconds));
   }
   const std::scoped_lock lock(mutex);
-  watching_process = ::getpid();
+  if (watching_process.exchange(::getpid()) == 0)
+    ::pthread_atfork(nullptr, nullptr, restore_actions);
   if (watchers++ != 0) return;
   for (const int number : kSignals) {
     struct sigaction action = action_of(number);
@@ -96,11 +105,7 @@ StopRequests::StopRequests() {
 
 StopRequests::~StopRequests() {
   const std::scoped_lock lock(mutex);
-  if (--watchers != 0) return;
-  for (const int number : kSignals) {
-    if (action_of(number).sa_sigaction == note_signal)
-      ::sigaction(number, &earlier[number], nullptr);
-  }
+  if (--watchers == 0) restore_actions();
 }
 
 bool StopRequests::is_due(Seconds reserve) {

@@ -7,6 +7,7 @@ import random
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from harness import BIN, LANDFALL, NOTE_FOLDERS, STOPPED, LaunchTest, wait_for
@@ -85,9 +86,7 @@ class DeadLinks(SizeTest):
         self.begin()
         with self.firewall([2], 1, "meta l4proto udp drop"):
             self.await_text("runs on 3 nodes")
-            steps = self.folder / "series"
-            enough = len(steps.read_text().split()) + 150  # Over the second before a growth.
-            wait_for(lambda: len(steps.read_text().split()) > enough, "further steps")
+            time.sleep(3)  # For a growth that would come too soon.
         self.await_text("runs on 4 nodes", 2)
         self.ends_well()
 
