@@ -8,7 +8,7 @@
 
 **Fix.** A launcher keeps its command's file open, and runs that if the name has since passed to another. That cannot cover scripts, libraries and launchers that start later. So the hash of the ranks' programs also takes in their builds: the linker's build id, or else the code, of the program and of the libraries that it is linked with, and the text of a Python script. A restore by another build is refused, also at another size, and when the job goes back to the disk.
 
-**A second tester** (a model) got past the first fix with a job of only some ranks, and with a Python script that changes its folder or has no `.py`. The launchers now keep such a job's hash too, and a script is Python's first file, in `PWD`. Before any checkpoint, the kept file ran beside the new build of a launcher that had returned, so all ranks now take the name's file until then. An edit between a script's start and its join still goes unseen.
+**A second tester** (a model) got past the first fix with a job of only some ranks, and with a Python script that changes its folder or has no `.py`. The launchers now keep such a job's hash too, and a script is Python's first file, in `PWD`. Before any checkpoint, the kept file ran beside the new build of a launcher that had returned, so the launchers now keep each job's hash from its first restore. Until then, all ranks take the name's file. An edit between a script's start and its join still goes unseen.
 
 **Left out.** The system's libraries, and those that are loaded on demand, differ between machines for good reasons. Input files, shell scripts and imported Python modules are not checked. A new run from the folder may have a new build, as before.
 

@@ -38,7 +38,7 @@ class Rebuilds(LaunchTest):
         job = self.restart_after(lambda: self.build("forced_rank_2", "model"), "./model")
         self.assertEqual(self.succeeds(job).count("field 22"), 2, job.text)
 
-    def test_before_any_checkpoint_all_begin_with_the_new_one(self):
+    def test_before_any_restore_all_begin_with_the_new_one(self):
         self.build("saving_rank", "model")
         job = self.launch("--nodes 2 --max-restarts 1", "./model", "say=ready", "await_error#0",
                           "ask=0#1")
@@ -46,6 +46,13 @@ class Rebuilds(LaunchTest):
         self.build("grid_rank", "model")
         os.kill(self.processes("model", rank=1)[0], signal.SIGKILL)
         self.assertEqual(self.succeeds(job).count("goes on"), 2, job.text)
+
+    def test_but_not_once_a_job_has_asked_for_one(self):
+        job = self.launch("--nodes 2 --max-restarts 1", "sh", "-c",
+                          "script=$LANDFALL_RANK.py; echo $LANDFALL_RESTARTS > $script; "
+                          f"exec {BIN}/grid_rank restore barrier die@1#0 barrier $script")
+        job.finish()
+        self.assertEqual(job.text.count("not the program that the run began with"), 2, job.text)
 
     def test_a_scripts_program_is_refused(self):
         self.is_refused(self.restart_after(lambda: self.build("forced_rank_2", "model"),

@@ -71,6 +71,7 @@ class CheckpointService {
   /// Why a rank here could not checkpoint or restore, unless a Job has joined or checkpointed
   /// since.
   const std::string& refusal() const { return attempt_.refusal; }
+  const Headway& headway() const { return attempt_.ownership.headway(); }
   Ledger& ledger() { return ledger_; }
   /// Whether a restore or a checkpoint has been confirmed in the last attempt here.
   bool has_confirmed() const { return attempt_.ownership.has_confirmed(); }

@@ -56,6 +56,13 @@ Fields Ownership::judge(std::optional<std::uint64_t> job, const Owner& asker, Ch
   if (const auto unheld = headway_.unheld.find(hash_text(name));
       unheld != headway_.unheld.end() && unheld->second.second != asker.first_program)
     return {kRefusalAnswer, fmt::format("cannot have its checkpoint: {}", kOtherProgram)};
+  // Once the name has a checkpoint, its owner is compared instead.
+  const std::uint64_t first =
+      headway_.programs.try_emplace(hash_text(name), asker.first_program).first->second;
+  if (first != asker.first_program && !base_.names.contains(hash_text(name)) &&
+      !holders_.contains(name))
+    return {kRefusalAnswer,
+            "has not the program that the run began with, which has been built anew or replaced"};
   if (!job) return {base_.names.contains(hash_text(name)) ? kLostAnswer : kNothingAnswer};
   // Only one Job may do without a name, or it could get another's checkpoint after a restart.
   if (name.empty() || holders_.contains(name)) {

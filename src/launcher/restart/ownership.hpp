@@ -36,6 +36,9 @@ class Ownership {
   /// name.
   Checkpoint describe_unheld(std::uint32_t ballot, const Owner& owner, std::uint64_t step);
 
+  /// With the programs of the Jobs that have asked in this attempt.
+  const Headway& headway() const { return headway_; }
+
  private:
   bool differs(const Owner& asker, std::uint64_t Owner::*of_all,
                std::uint64_t Owner::*of_first) const;
@@ -47,7 +50,7 @@ class Ownership {
 
   Checkpoint base_;
   int shortfall_;
-  Headway headway_;  ///< As the attempt began.
+  Headway headway_;  ///< As the attempt began, but for further programs.
   bool base_is_replaced_ = false;
   /// Those that have left stay, since one rank's leaving may be read before another's joining.
   std::set<std::uint64_t> jobs_;

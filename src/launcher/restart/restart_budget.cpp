@@ -47,8 +47,9 @@ void RestartBudget::note_unheld(const Checkpoint& confirmed) {
 void RestartBudget::hear_headway(const Headway& other) {
   const Headway before = self_.headway;
   self_.headway.merge(other);
-  state_.has_news |=
-      self_.headway.forgiven > before.forgiven || self_.headway.unheld != before.unheld;
+  state_.has_news |= self_.headway.forgiven > before.forgiven ||
+                     self_.headway.unheld != before.unheld ||
+                     self_.headway.programs != before.programs;
 }
 
 void RestartBudget::judge_excuse(const Reaping& reaping) {

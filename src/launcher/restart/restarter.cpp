@@ -318,7 +318,8 @@ class Restarter {
     const int place = agreement_.status().history.place;
     attempt_.emplace(*this, plan, place);
     // Only a restore would notice that a launcher which has started later has another build.
-    if (!plan.base.names.empty()) attempt_->supervisor.keep_build();
+    if (!plan.base.names.empty() || !plan.headway.programs.empty())
+      attempt_->supervisor.keep_build();
     if (plan.is_retry) attempt_->supervisor.set_retry(plan.ballot);
     starts_at_ = std::max(now, std::min(now, starts_at_) + backoff_before(plan));
     if (!plan.is_first && place == 0) {
@@ -388,6 +389,7 @@ class Restarter {
     if (agreement_.status().is_asked_to_stop) board.ask_to_stop();
     supervisor.gather().set_may_restart(agreement_.budget().may_restart());
     if (!attempt_->is_reaped) supervisor.advance(now);
+    agreement_.budget().hear_headway({.programs = checkpoints_.headway().programs});
     follow_pace(now);
     if (agreement_.status().history.place == 0) serve_node_0();
     const bool may_cancel =

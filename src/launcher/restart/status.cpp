@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, id, step, owner, names, sequel, c
                                    shortfall)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, origin, own_place, places)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputDigest, bytes, has_ended, hash)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Headway, furthest, forgiven, unheld)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Headway, furthest, forgiven, unheld, programs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, run, id, accepted, started, ran, restarts, forgiven,
                                    places, roll, proxy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunTrace, run, ballot, ended, names, has_folder)

@@ -97,6 +97,8 @@ struct Headway {
   /// By the hash of its name, the last attempt in which a Job has confirmed a checkpoint that no
   /// launcher holds, since that Job had only some of the ranks. Then its Owner::first_program.
   std::map<std::uint64_t, std::pair<std::uint32_t, std::uint64_t>> unheld{};
+  /// By the same, the Owner::first_program of the first Job that has asked for a checkpoint.
+  std::map<std::uint64_t, std::uint64_t> programs{};
 
   /// The first checkpoint only sets the mark, since it may be of the start or from the disk.
   bool is_passed_by(const Checkpoint& checkpoint) const {
@@ -105,6 +107,7 @@ struct Headway {
   void merge(const Headway& other) {
     furthest = std::max(furthest, other.furthest);
     forgiven = std::max(forgiven, other.forgiven);
+    programs.insert(other.programs.begin(), other.programs.end());
     for (const auto& [name, last] : other.unheld) unheld[name] = std::max(unheld[name], last);
   }
   static std::pair<std::uint64_t, std::int64_t> mark_of(const Checkpoint& checkpoint) {
