@@ -29,6 +29,6 @@ finished run, and a stalled one held the launcher for ever. That disk now counts
 at the end is limited. The fix had also missed results in a rank's own working folder, which the rank now checks as it exits. And on FUSE it walked only the folder of the first registered file, where it now walks the one above all of them.
 Where only one writer is told of a loss, another took it for lost and wrote its part. The first now leaves a note in the claim's folder.
 
-**Still open.** On FUSE, a folder cannot be removed while the writer has one of its files open for `fsync`, so a model's `rmdir` may fail. The ranks would have to wait for that search within the checkpoint. A stand-in may be sooner than a slow sync that then fails. Files in the folders that a search on FUSE does not reach are not synced, and the job says so. A registered file's file system is watched only from the first checkpoint on, so another process's `syncfs` can hide an earlier loss there. A lost write goes unnoticed on a file system that only a redirection names, or far from the checkpoints on theirs. A rank gives up its own sync after `--grace`. If its machine is lost while that disk stalls, its files may be too.
+**Still open.** A rank leaves the disk of the checkpoints to its writer, since a stall there held up the job. So a lost node's files beside the checkpoints may be lost, unless it works on that disk. On FUSE, a folder cannot be removed while the writer has one of its files open for `fsync`, so a model's `rmdir` may fail. The ranks would have to wait for that search within the checkpoint. A stand-in may be sooner than a slow sync that then fails. Files in the folders that a search on FUSE does not reach are not synced, and the job says so. A registered file's file system is watched only from the first checkpoint on, so another process's `syncfs` can hide an earlier loss there. A lost write goes unnoticed on a file system that only a redirection names, or far from the checkpoints on theirs. A rank gives up its own sync after `--grace`. If its machine is lost while that disk stalls, its files may be too.
 
 **Test.** `restart.syncs`, `restart.upkeep.Sshfs`.

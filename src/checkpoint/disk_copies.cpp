@@ -270,7 +270,7 @@ void DiskCopies::vacate(Area& own, std::uint64_t sequence) {
 }
 
 void DiskCopies::sync_closed_files(const Fields& output_folders) {
-  own_cache_.sync(output_folders, registration_.checkpoint_dir);
+  own_cache_.sync(output_folders);
 }
 
 void DiskCopies::abort_if_output_is_lost() {

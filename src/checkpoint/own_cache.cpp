@@ -39,13 +39,13 @@ OwnCache::OwnCache(Job& job, Duration patience) : job_(job), patience_(patience)
   is_shared_ = extremes[0] == ~extremes[1];
 }
 
-void OwnCache::sync(const Fields& folders, const std::string& root) {
+void OwnCache::sync(const Fields& folders) {
   if (is_shared_ || !has_ended()) return;
   const std::optional<std::uint64_t> written = count_written_bytes();
   if (written && written == synced_bytes_) return;
   synced_bytes_ = written;
-  sync_ = begin_aside([files = files_, folders, root] {
-    files->sync({folders.begin(), folders.end()}, root, disk::ClosedFiles::Reach::own_cache);
+  sync_ = begin_aside([files = files_, folders] {
+    files->sync({folders.begin(), folders.end()}, "", disk::ClosedFiles::Reach::own_cache);
   });
   for (Duration waited{}; !has_ended() && waited < patience_; waited += kTick) {
     job_.check();

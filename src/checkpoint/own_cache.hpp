@@ -16,8 +16,9 @@ class OwnCache {
   /// Collective.
   OwnCache(Job& job, Duration patience);
 
-  /// Not collective. It ends the job if a write is lost. A disk that stalls holds up one call.
-  void sync(const Fields& folders, const std::string& root);
+  /// Not collective. It ends the job if a write is lost. A disk that stalls holds up one call,
+  /// so that of the checkpoints is left to the writer.
+  void sync(const Fields& folders);
 
  private:
   bool has_ended();
