@@ -46,8 +46,11 @@ int main(int argc, char** argv) try {
     while (!std::filesystem::exists("left")) ::usleep(10'000);
     return 0;
   }
+  if (!has_all && rank == 1) {
+    ::setenv("LANDFALL_JOB", "air", 1);
+    ::setenv("LANDFALL_CHECKPOINT_DIR", "air", 1);  // Jobs that start together cannot share one.
+  }
   landfall::Job job(has_all ? landfall::detect_bootstrap() : std::make_unique<Alone>());
-  if (!has_all && rank == 1) job.set_name("air");
   std::uint64_t step = 0;
   const auto state = landfall::named("step", step);
   job.restore(state);

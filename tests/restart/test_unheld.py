@@ -87,6 +87,8 @@ class Growth(GrowthTest):
 
     def test_two_jobs_side_by_side_are_not_stopped_for_it(self):
         (self.folder / "pair").touch()
+        (self.dir.parent / "air").mkdir()
+        (self.folder / "air").symlink_to(self.dir.parent / "air")
         jobs = self.shrink()
         jobs[1].await_text(" of 3\n", 2)
         jobs.append(self.boot(3))
