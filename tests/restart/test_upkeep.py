@@ -88,6 +88,20 @@ class Sshfs(SshfsTest):
                 self.signal_all(servers, signal.SIGCONT)
             self.succeeds(job)
 
+    def test_no_checkpoint_waits_for_a_stalled_disk_where_nodes_work_on_their_own(self):
+        folders = f"cd $([ $LANDFALL_RANK = 0 ] && echo {self.folder} || echo {self.dir.parent})"
+        job = self.launch(f"--nodes 2 --grace 1h --checkpoint-dir {self.machines[0]}", "sh", "-c",
+                          f"{folders} && exec {SAVER} restore await_file={self.folder}/go save=1")
+        job.await_text("restored nothing", 2)
+        servers = self.servers()
+        self.freeze(servers)
+        try:
+            self.touch("go")
+            job.await_text("saved 1", 2)
+        finally:
+            self.signal_all(servers, signal.SIGCONT)
+        self.succeeds(job)
+
     def servers(self):
         return [int(each.name) for each in Path("/proc").glob("[0-9]*")
                 if status_of(each.name, "Name") == "sshfs" and self.is_own(each)]
