@@ -33,3 +33,16 @@ compile() {
 }
 
 mpirun() { mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none "$@"; }
+
+# thin_disk NAME: mounts a disk there that loses what is written beyond the room of NAME-pool.
+thin_disk() {
+  mkdir "$1" "$1-pool" && mount -t tmpfs -o size=16m none "$1-pool" && truncate -s 64M "$1-pool/image" &&
+    mkfs.ext4 -q -b4096 -N64 -O^has_journal -econtinue -Elazy_itable_init=0,nodiscard "$1-pool/image" &&
+    fallocate -l6M "$1-pool/image" && mount -o loop "$1-pool/image" "$1"
+}
+
+# lose_a_write NAME: only the file's own fsync is told, and the disk is sound again afterwards.
+lose_a_write() {
+  head -c 20M /dev/zero > "$1/snapshot"
+  ! sync "$1/snapshot" 2> /dev/null && mount -o remount,size=80m "$1-pool"
+}
