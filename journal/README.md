@@ -136,6 +136,7 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Whether the tests that the four rules replaced are as strict. | |
 | [review-of-three-judges](review-of-three-judges.md) | Whether three loosened judges are right. | |
 | [flaky-tests](flaky-tests.md) | What made tests fail now and then, and whether the product or the test was wrong. | |
+| [output-design](output-design.md) | A run undoes only its own output, by one table and a journal. | |
 | [ci-time](ci-time.md) | Where the time of CI went, and which of its work may overlap. | |
 | [later-features](later-features.md) | What a refused change holds, and which of its fixes were taken. | |
 

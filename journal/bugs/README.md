@@ -9,8 +9,26 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 
 | Entry | Bug |
 |---|---|
-| [file-under-a-free-name-keeps-lost-records](file-under-a-free-name-keeps-lost-records.md) | A file that a restart does not open again keeps the lost attempt's records |
-| [twins-beside-shutdowns](twins-beside-shutdowns.md) | Launchers that are started twice, beside shutdowns and cuts, can give up or wait for good |
+| [arrays-are-taken-for-what-they-are-not](arrays-are-taken-for-what-they-are-not.md) | Arrays of another form are taken with success |
+| [batch-script-without-exec-loses-the-stop](batch-script-without-exec-loses-the-stop.md) | A batch script without `exec` loses the checkpoint of a stop |
+| [checkpoint-kills-engine-under-address-limit](checkpoint-kills-engine-under-address-limit.md) | Under `ulimit -v`, a checkpoint kills the engine |
+| [costs-that-outgrow-the-work](costs-that-outgrow-the-work.md) | Four costs grow faster than the work |
+| [coupled-jobs-restart-at-different-steps](coupled-jobs-restart-at-different-steps.md) | Two coupled jobs restart at different steps |
+| [fabric-backlog-makes-errors-late](fabric-backlog-makes-errors-late.md) | The job's own backlog on a fabric made errors late |
+| [files-that-cannot-be-kept](files-that-cannot-be-kept.md) | Files that no restore can put back were accepted |
+| [finalize-beside-plain-join-hangs-job](finalize-beside-plain-join-hangs-job.md) | `MPI_Finalize` on one rank hangs a job that `lf_join` has formed |
+| [finished-line-gives-status-0](finished-line-gives-status-0.md) | The line of a finished run gave status 0 without running |
+| [finished-mark-misleads](finished-mark-misleads.md) | The launcher misjudged whether a line had finished |
+| [heavy-loss-splits-a-step-now-and-then](heavy-loss-splits-a-step-now-and-then.md) | At 40% loss, survivors split a step in one schedule of a thousand |
+| [holes-in-the-new-design-of-output](holes-in-the-new-design-of-output.md) | Holes in the new design of registered output |
+| [hosts-never-takes-rebooted-machine-back](hosts-never-takes-rebooted-machine-back.md) | `--hosts` does not start a lost launcher again |
+| [output-is-lost-behind-a-checkpoint-on-disk](output-is-lost-behind-a-checkpoint-on-disk.md) | Closed files were lost behind a checkpoint on disk |
+| [output-server-turns-off-step-timeout](output-server-turns-off-step-timeout.md) | An output server turns off `--step-timeout` |
+| [preload-refuses-jobs-of-different-names](preload-refuses-jobs-of-different-names.md) | The preload refuses programs whose `LANDFALL_JOB` differs |
+| [restart-runs-rebuilt-program-in-silence](restart-runs-rebuilt-program-in-silence.md) | A restart ran a program that had been built anew |
+| [short-pauses-hide-dead-link](short-pauses-hide-dead-link.md) | Short pauses of a rank hid a dead link |
+| [spare-replaces-wrong-machine-of-mpi-job](spare-replaces-wrong-machine-of-mpi-job.md) | A spare replaces the wrong machine if a job has its own numbers |
+| [starved-engine-splits-survivors](starved-engine-splits-survivors.md) | On a long path, an engine that waited for a core split the survivors |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
 | [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocked a PE's last flush |
@@ -39,7 +57,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [hidden-queue](hidden-queue.md) | A queue that nobody sees makes a slow node look cut off |
 | [idle-thread-loses-survivors-destructors](idle-thread-loses-survivors-destructors.md) | Under `mpirun`, a failing PE with an idle thread cost the others their destructors |
 | [incast-on-very-slow-port-taken-for-dead-link](incast-on-very-slow-port-taken-for-dead-link.md) | Dozens of senders to a port of 2 Mbit/s with a short queue took a live link for dead |
-| [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
 | [ipv6-second-card-is-never-used](ipv6-second-card-is-never-used.md) | Over IPv6, the second card of a subnet is never used |
 | [jobs-in-turn-stall-under-mpirun](jobs-in-turn-stall-under-mpirun.md) | Under Open MPI's mpirun, jobs in turn stop starting after some dozens |
 | [jobs-of-sub-communicators-collide-on-fixed-ports](jobs-of-sub-communicators-collide-on-fixed-ports.md) | Jobs of sub-communicators collided on fixed ports |
@@ -94,6 +111,62 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 
 | Entry | Bug |
 |---|---|
+| [abandoned-trial-forgets-dead-interface](abandoned-trial-forgets-dead-interface.md) | Rival plans made the launchers forget a dead link, or never agree |
+| [blocks-land-in-unsent-part-of-send](blocks-land-in-unsent-part-of-send.md) | In place, blocks land in a part of `send` that the program still fills |
+| [calls-overlook-open-steps](calls-overlook-open-steps.md) | Calls overlook the open steps that use their memory |
+| [complex-sum-matches-real-one](complex-sum-matches-real-one.md) | A sum of n complex numbers matches one of 2n reals |
+| [cut-off-ranks-run-beside-next-attempt](cut-off-ranks-run-beside-next-attempt.md) | A cut-off rank ran beside the next attempt, after another launcher had left and returned |
+| [destructor-goes-on-after-many-restarts](destructor-goes-on-after-many-restarts.md) | After more restarts than `--max-restarts`, a program went on from a destructor that had failed to leave |
+| [dying-machine-costs-more-than-a-silent-one](dying-machine-costs-more-than-a-silent-one.md) | A dying machine cost a second more than a silent one |
+| [ensemble-script-fails-on-fewer-nodes](ensemble-script-fails-on-fewer-nodes.md) | The manual's script for ensembles failed once the job had shrunk |
+| [error-in-collective-has-no-step](error-in-collective-has-no-step.md) | An error within a collective names no step |
+| [file-under-a-free-name-keeps-lost-records](file-under-a-free-name-keeps-lost-records.md) | A file that a restart did not open again kept the lost attempt's records |
+| [given-up-checkpoint-comes-back](given-up-checkpoint-comes-back.md) | A checkpoint that a restart had given up came back from the disk |
+| [halo-steps-are-taken-for-a-hang](halo-steps-are-taken-for-a-hang.md) | `--step-timeout` takes a model of halo steps for hung |
+| [heir-lacks-memory-to-restore-on-fewer-nodes](heir-lacks-memory-to-restore-on-fewer-nodes.md) | An heir kept all pieces in a job of another size, and had no memory to restore |
+| [hosts-finishes-before-its-output-is-synced](hosts-finishes-before-its-output-is-synced.md) | Under `--hosts`, a run finished before the command's own output was synced |
+| [inherited-pieces-starve-the-restore](inherited-pieces-starve-the-restore.md) | An heir kept both copies of each piece, and had no memory left for the restore |
+| [interface-down-uses-last-restart](interface-down-uses-last-restart.md) | An interface that went down as the ranks joined used a restart |
+| [land-holes-lose-the-run-under-min-nodes](land-holes-lose-the-run-under-min-nodes.md) | A size that could not restore used up the run |
+| [lane-is-stuck-while-it-connects](lane-is-stuck-while-it-connects.md) | A lane is taken for stuck while it connects |
+| [launchers-hear-nothing-of-a-partial-job](launchers-hear-nothing-of-a-partial-job.md) | The launchers heard of no checkpoint of a job with only some of their ranks |
+| [leave-waits-for-writer-through-a-fault](leave-waits-for-writer-through-a-fault.md) | `leave` waited for its writer through a fault |
+| [listing-calls-sound-folder-damaged](listing-calls-sound-folder-damaged.md) | The listing called a sound folder damaged, for a user who may only read it |
+| [min-nodes-loses-checkpoint-of-shut-down-launchers](min-nodes-loses-checkpoint-of-shut-down-launchers.md) | With `--min-nodes`, an heir of all other members was too few to go on |
+| [missing-syncs-around-checkpoints](missing-syncs-around-checkpoints.md) | Three more syncs were missing behind a checkpoint on disk |
+| [negative-steps-never-give-restarts-back](negative-steps-never-give-restarts-back.md) | No step was progress after a negative one |
+| [option-is-taken-for-a-folder](option-is-taken-for-a-folder.md) | Two slips in `--checkpoint-dir` made a folder of the wrong name |
+| [other-users-notes-folder-overwrites-private-file](other-users-notes-folder-overwrites-private-file.md) | Another user's `.landfall` made a job overwrite a private file |
+| [partial-job-counts-as-a-watch](partial-job-counts-as-a-watch.md) | A job of only some ranks counted as a watch on all of MPI's world |
+| [path-that-drops-large-datagrams-uses-all-restarts](path-that-drops-large-datagrams-uses-all-restarts.md) | A path that dropped large datagrams used all restarts |
+| [preload-copies-and-ulfm](preload-copies-and-ulfm.md) | The preload kept or made needless copies, and defeated ULFM |
+| [programs-that-worked-in-0.5.1](programs-that-worked-in-0.5.1.md) | Two programs that worked in 0.5.1 crashed or did not start |
+| [purged-folder-begins-afresh](purged-folder-begins-afresh.md) | A run began afresh after a purge of old files |
+| [rank-ended-after-mpi-finalize](rank-ended-after-mpi-finalize.md) | A rank was ended 250 ms after a failure, though it had left MPI since |
+| [restart-changes-modes-of-fortran-unit](restart-changes-modes-of-fortran-unit.md) | A restart changed a Fortran unit's modes, and two checks of units were wrong |
+| [restart-during-remount-ends-disk](restart-during-remount-ends-disk.md) | A restart while the disk was unmounted ended its use for good |
+| [restart-needs-more-than-its-checkpoint](restart-needs-more-than-its-checkpoint.md) | A restart needed descriptors, threads or room that its checkpoints had not |
+| [restore-leaves-lost-attempts-output](restore-leaves-lost-attempts-output.md) | A restore left output of the lost attempt |
+| [restore-loses-boundary-values-in-margins](restore-loses-boundary-values-in-margins.md) | A restore loses the boundary values in an array's margins |
+| [restore-of-a-part-destroys-the-checkpoint](restore-of-a-part-destroys-the-checkpoint.md) | A restore of a part replaces the checkpoint by that part |
+| [returned-halo-needs-its-link](returned-halo-needs-its-link.md) | A halo step that has returned still needs its links |
+| [runs-take-each-others-output](runs-take-each-others-output.md) | A run took another's files, or did not know its own |
+| [shrunken-run-cannot-resume-after-power-cut](shrunken-run-cannot-resume-after-power-cut.md) | A run that had shrunk needed all its machines after a power cut |
+| [shutdown-ends-run-that-has-its-restart-back](shutdown-ends-run-that-has-its-restart-back.md) | SIGTERM cancelled a run whose last checkpoint gave it a restart back |
+| [slow-disk-keeps-restored-copies](slow-disk-keeps-restored-copies.md) | After a restart, a slow disk kept two more copies in memory |
+| [sound-machines-are-barred](sound-machines-are-barred.md) | A growth barred machines that were sound |
+| [stop-behind-tee-loses-its-checkpoint](stop-behind-tee-loses-its-checkpoint.md) | The handlers of `should_stop` missed a closed pipe, and stayed in a forked child |
+| [stop-requests-are-lost](stop-requests-are-lost.md) | A request to stop was forgotten, or killed ranks |
+| [stopped-mpi-model-exits-0-without-leave](stopped-mpi-model-exits-0-without-leave.md) | A model that joined by `lf_join_mpi` and never left was a success |
+| [test-of-dead-link-started-its-clock-early](test-of-dead-link-started-its-clock-early.md) | `faults.drop_large_link` found errors late that were in time |
+| [test-of-marks-judged-the-round-trip](test-of-marks-judged-the-round-trip.md) | The tests of ECN marks failed when the machine's round trip was long |
+| [transpose-is-refused-halfway](transpose-is-refused-halfway.md) | The making of a transpose fails on some ranks only |
+| [twins-beside-shutdowns](twins-beside-shutdowns.md) | Launchers that were started twice, beside shutdowns and cuts, gave up or waited for good |
+| [unreadable-program-escapes-its-launcher](unreadable-program-escapes-its-launcher.md) | A program that its user may only execute escaped its launcher |
+| [verdict-not-agreed-after-a-million-teams](verdict-not-agreed-after-a-million-teams.md) | No verdict was agreed after a million teams |
+| [waits-for-a-core-add-up](waits-for-a-core-add-up.md) | Waits for a core added up to a false silence |
+| [wide-periodic-halo-fills-memory](wide-periodic-halo-fills-memory.md) | A periodic halo without arrays and of a huge width fills the memory |
+| [writers-descriptors-lie-unread](writers-descriptors-lie-unread.md) | A folder ended a job of over 512 ranks on a machine |
 | [heir-restarts-job-that-has-left](heir-restarts-job-that-has-left.md) | An heir restarted a job that all ranks had left |
 | [shifted-files-are-shifted-again](shifted-files-are-shifted-again.md) | Finished files that are shifted by number were shifted again after a restart |
 | [woken-machine-appends-stale-output](woken-machine-appends-stale-output.md) | A machine that woke after it was replaced flushed old lines |
@@ -790,7 +863,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [stand-in-leaves-checkpoint-unmarked](stand-in-leaves-checkpoint-unmarked.md) | A checkpoint that was sealed without node 0 had no `was-whole` |
 | [started-calls-grow-memory-under-mpich-4](started-calls-grow-memory-under-mpich-4.md) | Started calls with a derived type leaked under MPICH 4.0 |
 | [started-step-on-stalled-disk-taken-for-pause](started-step-on-stalled-disk-taken-for-pause.md) | A started step on a mapped file was taken for a paused rank when the disk stalled |
-| [starved-engine-splits-survivors](starved-engine-splits-survivors.md) | On a long path, an engine that waited for a core split the survivors |
 | [static-libgfortran-breaks-plugin](static-libgfortran-breaks-plugin.md) | A program with a static libgfortran crashed in a Fortran plugin's I/O, or lost its output |
 | [static-libgfortran-loses-output](static-libgfortran-loses-output.md) | With a static libgfortran, a checkpoint left Fortran output unflushed |
 | [static-libgfortran-with-closed-unit-fails-checkpoint](static-libgfortran-with-closed-unit-fails-checkpoint.md) | With a static libgfortran, a closed unit 0 or 6 made every checkpoint fail |
