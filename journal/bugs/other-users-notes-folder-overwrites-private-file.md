@@ -12,6 +12,13 @@ A note that fails this is missing, and is replaced. A list that fails it is refu
 
 The first plan trusted the owner of the parent folder too, for file systems that map owners. But root would then obey a user's list. So an owner or mode that looks wrong is compared with that of a new file in the same folder.
 
+**Two more forms,** which an independent checker (a model) found by reading. Both need a folder that a colleague may write to and that is not sticky.
+
+- A link in the place of a registered file, or of its folder, made the restore empty or rename a private file. Paths are saved without links, so a restore now refuses another user's link on one.
+- A private folder that the colleague had renamed to `.landfall` passed for the user's own, and notes overwrote its files. A file there that has not a note's form is now refused. A mark in the folder was weighed, but a purge of old files would remove it first.
+
+**Open.** A link that is planted between the restore's check and its cut is still followed. The way: open each file once, with `RESOLVE_NO_SYMLINKS`, and cut by the descriptor.
+
 **Cost.** About six more system calls for each note. An unfinished run of 0.6.0 that has renamed files under umask 002 needs `chmod -R go-w .landfall`, as its error says.
 
 **Test.** `restart.registered.OtherUsers`.

@@ -72,6 +72,19 @@ bool is_notes_name(const fs::path& name) {
   return name == ".landfall" || name.native().starts_with(".landfall-");
 }
 
+void require_own_links(const fs::path& path) {
+  for (fs::path part = path; part.has_relative_path(); part = part.parent_path()) {
+    struct stat link {};
+    if (::lstat(part.c_str(), &link) != 0 || !S_ISLNK(link.st_mode) || link.st_uid == 0 ||
+        link.st_uid == ::geteuid())
+      continue;
+    throw Error(Code::mismatch,
+                fmt::format("finds another user's link at {}, on the way to its output. Put back "
+                            "what was there, or make the link yourself",
+                            part.native()));
+  }
+}
+
 void make_own_folder(const fs::path& folder) {
   if (::mkdir(folder.c_str(), 0755) != 0 && errno != EEXIST) checked(-1, "make " + folder.native());
   struct stat found {};

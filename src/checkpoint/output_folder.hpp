@@ -17,6 +17,8 @@ std::filesystem::path notes_beside(const std::filesystem::path& path);
 /// Makes that folder, and gives it.
 std::filesystem::path make_notes(const std::filesystem::path& path);
 bool is_notes_name(const std::filesystem::path& name);
+/// Paths are saved without links. Throws if another user has put one on `path` since.
+void require_own_links(const std::filesystem::path& path);
 /// Makes a folder that only its user may write to.
 void make_own_folder(const std::filesystem::path& folder);
 /// Opens a file in such a folder, and follows no link. Nothing if it is missing, or if another user

@@ -250,6 +250,7 @@ std::uint64_t OutputJournal::after_last_move(std::uint64_t count) const {
 void OutputJournal::require_own_files(std::uint64_t count) const {
   for (const Entry& entry : entries_ | std::views::drop(count - first())) {
     for (const Path& path : {place_.folder / entry.from, place_.folder / entry.to}) {
+      require_own_links(path);
       if (!may_store_ || is_in_notes(path) || !fs::is_regular_file(path)) continue;
       const LastWriter last = find_last_writer(path, *kin_);
       if (!entry.length && is_parents(path, last, *kin_)) refuse_parents();

@@ -20,6 +20,8 @@ const auto kLoaded = std::chrono::steady_clock::now();
 /// A note of 0.6.0 is as ours up to `path`. From here on it has a lineage, a home and a start for
 /// each use of the file.
 constexpr std::size_t kOldUses = 368;
+using OldUse = std::array<std::uint64_t, 3>;
+constexpr std::uint64_t kMostProcesses = 1 << 22;
 
 std::uint64_t find_machine() {
   std::string boot;
@@ -42,13 +44,29 @@ OutputNote parse_note(const std::string& bytes) {
   std::memcpy(static_cast<void*>(&note), bytes.data(), sizeof note);
   if (bytes.size() <= kOldUses) return note;
   note.owner.lacks_claim = note.has_left = note.start = 0;
-  std::array<std::uint64_t, 3> use{};
+  OldUse use{};
   for (std::size_t at = kOldUses; at + sizeof use <= bytes.size(); at += sizeof use) {
     std::memcpy(use.data(), &bytes[at], sizeof use);
     note.start = use[2];
     if (use[0] == note.owner.lineage) break;
   }
   return note;
+}
+
+/// Another user may have given one of this user's folders the name of the notes.
+void require_no_other_file(const fs::path& name) {
+  struct stat found {};
+  if (::lstat(name.c_str(), &found) != 0 || !S_ISREG(found.st_mode) || found.st_nlink > 1) return;
+  const auto size = static_cast<std::size_t>(found.st_size);
+  if (size == 0 || size == sizeof(OutputNote)) return;
+  if (size > kOldUses && (size - kOldUses) % sizeof(OldUse) == 0) {
+    OutputNote note;
+    std::ifstream(name).read(reinterpret_cast<char*>(&note), sizeof note);
+    if (std::uint64_t(note.process) <= kMostProcesses) return;
+  }
+  throw Error(Code::mismatch, fmt::format("keeps its notes in {}, and finds {} there, which is no "
+                                          "note. Move it elsewhere",
+                                          name.parent_path().native(), name.filename().native()));
 }
 
 Kinship kinship_of(const OutputOwner& other, const OutputKin& kin) {
@@ -184,6 +202,7 @@ void stamp(const fs::path& path, const OutputOwner& owner, std::int64_t joined, 
   const OutputNote note{owner, find_machine(),    ::getpid(), joined, hash_text(path.native()),
                         start, has_left ? 1U : 0U};
   const fs::path name = make_notes(path) / path.filename();
+  require_no_other_file(name);
   write_synced(open_record(name, O_WRONLY | O_CREAT),
                {reinterpret_cast<const char*>(&note), sizeof note}, name);
   sync_path(name.parent_path());
@@ -200,6 +219,7 @@ void stamp_as_stranger(const fs::path& path) {
 
 void erase_note(const fs::path& path) {
   const fs::path name = note_of(path);
+  require_no_other_file(name);
   if (fs::exists(path)) {
     make_notes(path);
     write_synced(open_record(name, O_WRONLY | O_CREAT), "", name);

@@ -24,6 +24,7 @@ std::size_t group_size(const Fields& fields) { return is_old(fields) ? 6 : 7; }
 
 /// A folder may have been moved since, and have left a link.
 Path follow_links(const Path& path) {
+  require_own_links(path);
   std::error_code hidden;
   const Path folder = fs::canonical(path.parent_path(), hidden);
   return hidden ? path : folder / path.filename();

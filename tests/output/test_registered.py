@@ -988,6 +988,36 @@ class OtherUsers(OutputTest):
                 self.gives(self.STEPS.replace(":out", f":{name}/out"), series(150), f"{name}/out")
                 self.assertEqual(private.read_bytes(), b"thesis\n")
 
+    def test_nor_is_their_link_on_a_saved_path(self):
+        (self.folder / "home").mkdir()
+        steps = ("restore open=a:{0}/empty#0 register#0 close save#0 open=a:{0}/new#0 register#0 "
+                 "put=1#0 close touch={0}.ready await={0}.go kill#0")
+        for name, place, target in ("file", "file/empty", "home/empty"), ("all", "all", "home"):
+            for private in "empty", "new":
+                (self.folder / "home" / private).write_text("thesis\n")
+            (self.folder / name).mkdir()
+            job = self.model(steps.format(name))
+            wait_for((self.folder / f"{name}.ready").exists, "the first attempt")
+            (self.folder / place).rename(self.folder / f"{name}.old")
+            (self.folder / place).symlink_to(self.folder / target)
+            try:
+                os.lchown(self.folder / place, os.geteuid() + 1, -1)
+            except OSError:
+                self.cannot_run("only root can give a link away")
+            finally:
+                (self.folder / f"{name}.go").touch()
+                job.finish()
+            self.assertEqual([self.read("home/empty"), self.read("home/new")], ["thesis\n"] * 2)
+            self.fails(job, "another user's link")
+
+    def test_a_folder_that_they_have_renamed_keeps_its_files(self):
+        (self.folder / ".landfall").mkdir()
+        # One has the size of a note of 0.6.0.
+        for result in series(1000), series(1000)[:392]:
+            (self.folder / ".landfall/out").write_text(result)
+            self.is_refused("restore open=a:out register", "which is no note")
+            self.assertEqual(self.read(".landfall/out"), result)
+
     def test_their_folder_is_left_alone(self):
         (self.folder / ".landfall").mkdir()
         try:
