@@ -10,6 +10,9 @@
 
 **A second tester** (a model) got past the first fix with a job of only some ranks, and with a Python script that changes its folder or has no `.py`. The launchers now keep such a job's hash too, and a script is Python's first file, in `PWD`. Before any checkpoint, the kept file ran beside the new build of a launcher that had returned, so the launchers now keep each job's hash from its first restore. Until then, all ranks take the name's file. An edit between a script's start and its join still goes unseen.
 
+**A checker** (a model) found two false refusals in that by reading. After `python3 -um model`, `-` or a folder, the output passed for the script. And two components under one `--job` name were taken for two builds at their first start.
+A job of only some ranks is now compared from its first checkpoint on. **Open:** a restart of such components is still refused, since the launchers keep one hash for a name. The way is to key it by the folder too.
+
 **Left out.** The system's libraries, and those that are loaded on demand, differ between machines for good reasons. Input files, shell scripts and imported Python modules are not checked. A new run from the folder may have a new build, as before.
 
 **Cost.** A spare with a build of its own is refused. A refusal ends a checkpoint that is only in memory.

@@ -74,9 +74,11 @@ std::uint64_t hash_script(std::string_view command) {
   // The program may have changed its folder since it read the script.
   const fs::path first_folder = environment_value("PWD").value_or(".");
   for (const std::string_view word : std::span(words).subspan(1)) {
-    is_script &= word != "-c" && word != "-m";  // What follows may be its output.
+    std::error_code ignored;
+    // What follows a command, a module, a package or the input may be its output.
+    const bool names_code = word.starts_with('-') && word.find_first_of("cm") != word.npos;
+    is_script &= !names_code && word != "-" && !fs::is_directory(first_folder / word, ignored);
     for (const fs::path& path : {first_folder / word, fs::path(word)}) {
-      std::error_code ignored;
       if (!(is_script || word.ends_with(".py")) || !fs::is_regular_file(path, ignored)) continue;
       std::ifstream file(path);
       return hash_text(std::string(std::istreambuf_iterator<char>(file), {}));

@@ -1,6 +1,7 @@
 """MPI programs in a script, some with an output server."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -106,6 +107,13 @@ class SharedFiles(ExitTest):
         for name in "ocean", "ice":
             self.assertEqual((self.folder / name).read_text(),
                              "".join(f"{step:3}   0\n" for step in range(1, 31)))
+
+    def test_such_jobs_may_be_two_programs(self):
+        for rank in range(2):
+            shutil.copy(BIN / "sharing_model", self.folder / f"model{rank}")
+        self.succeeds(self.launch("--nodes 2 --job sea --max-restarts 1", *ON_ONE_MACHINE,
+                                  "sh", "-c", "exec ./model$LANDFALL_RANK 0 apart"))
+        self.assertEqual((self.folder / "ice").read_text().count("\n"), 30)
 
 
 if __name__ == "__main__":

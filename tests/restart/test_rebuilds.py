@@ -76,6 +76,16 @@ class Rebuilds(LaunchTest):
             lambda: script.write_text("2"), "env", "-C", "elsewhere", f"PWD={self.folder}",
             "./python3", "forecast"))
 
+    def test_but_no_file_that_follows_pythons_code(self):
+        (self.folder / "python3").symlink_to("model")
+        output = self.folder / "series"
+        for code in "-um model", "-mmodel", "-", ".":
+            with self.subTest(code):
+                output.write_text("1")
+                job = self.restart_after(lambda: output.write_text("2"), "env",
+                                         f"PWD={self.folder}", "./python3", *code.split(), "series")
+                self.assertEqual(self.succeeds(job).count("field 22"), 2, job.text)
+
     def test_but_no_copy_of_the_same_build(self):
         job = self.restart_after(lambda: self.build("forced_rank_1", "model"),
                                  "sh", "-c", "./model")

@@ -59,7 +59,7 @@ Fields Ownership::judge(std::optional<std::uint64_t> job, const Owner& asker, Ch
   // Once the name has a checkpoint, its owner is compared instead.
   const std::uint64_t first =
       headway_.programs.try_emplace(hash_text(name), asker.first_program).first->second;
-  if (first != asker.first_program && !base_.names.contains(hash_text(name)) &&
+  if (job && first != asker.first_program && !base_.names.contains(hash_text(name)) &&
       !holders_.contains(name))
     return {kRefusalAnswer,
             "has not the program that the run began with, which has been built anew or replaced"};
