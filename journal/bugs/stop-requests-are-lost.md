@@ -10,6 +10,10 @@
 
 **A wrong guess.** At first any process that blocked the signal got it. A shell blocks all signals while it forks, and died in 2 of 20 runs of the test.
 
+That mend then withheld the signal from a model that blocks all signals and reads a `signalfd`, as a checker (a model) found by reading. Such a descriptor now counts as waiting.
+
+**Open.** One that blocks all and polls with `sigpending` still misses it. And the request stays for the whole run, so a program that takes SIGUSR1 for something else never grows or moves again.
+
 **Ruled out on paper.** To start ranks with the signal ignored would also protect them from one for the whole group. But a shell cannot trap a signal that was ignored as it began. So that still kills starting ranks and output servers, and the next attempt stops.
 
 **Cost.** SIGUSR1 for the launcher no longer ends a program that neither asks nor handles it. One that installs a handler later misses it.

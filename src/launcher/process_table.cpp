@@ -77,6 +77,7 @@ bool is_unprepared_for(pid_t pid, int signal) {
     if (has("SigCgt:", signal)) return true;
     // A process that starts another, or a thread, blocks all signals for a moment.
     if (!has("SigBlk:", SIGSEGV)) return has("SigBlk:", signal);
+    if (!list_open_files(pid, "anon_inode:[signalfd]", S_IRUSR).empty()) return true;
     std::error_code error;
     for (std::filesystem::directory_iterator thread(process / "task", error), end;
          !error && thread != end; thread.increment(error)) {

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import sys
 import time
 
 from harness import BIN, STOPPED, LaunchTest, main
@@ -92,6 +93,17 @@ class StopRequests(LaunchTest):
         for number in (signal.SIGUSR1, signal.SIGUSR2):
             job.process.send_signal(number)
         self.assertEqual(job.finish(), STOPPED, job.text)
+
+    def test_reach_a_rank_that_blocks_all_signals_and_reads_them(self):
+        program = """import ctypes, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+signals = ctypes.CDLL(None).signalfd(-1, b"\\xff" * 128, 0)
+print("ready", flush=True)
+print("signal", os.read(signals, 128)[0])"""
+        job = self.launch("", sys.executable, "-c", program)
+        job.await_text("ready")
+        job.process.send_signal(signal.SIGUSR1)
+        self.assertIn(f"signal {int(signal.SIGUSR1)}", self.succeeds(job))
 
     def test_outlast_a_restart(self):
         text = self.stop("--max-restarts 1", GRID, "ask=0", "say=ready#0", "run#0", "die@1#0",
