@@ -482,10 +482,11 @@ class Silences(Case):
             story.doctor(1, 3, end=end)
             self.expect(story, *broken)
 
-    def test_or_from_the_first_that_was_lost_if_that_is_later(self):
-        for first_drop, due in ((3.6, 9), (5, 10)):
+    def test_or_from_the_first_that_was_lost_unless_all_ranks_were_waiting_by_then(self):
+        for first_drop, last_entry, due in ((3.6, 4, 9), (5, 6, 10), (5, 4, 9)):
             for late, broken in ((-0.01, []), (0.01, ["P4"])):
                 story = large_ones_lost(first_drop=first_drop)
+                story.doctor(5, 3, begin=last_entry)
                 story.doctor(1, 3, end=due + late)
                 self.expect(story, *broken)
 

@@ -95,6 +95,8 @@ class Marks(Pair):
         self.assertEqual(room, self.LEAST_ROOM)
         # A train is half a share, and may leave while less than a share is out.
         self.assertLessEqual(most_out, 1.5 * (room + on_wire))
+        # That round trip is the library's own word. Without marks a megabyte is out.
+        self.assertLess(most_out, BLOCK // 8)
         self.assertGreater(most_out, 0)
         self.hosts[1].run("nft delete table inet marks")
         wait_for(lambda: self.share_of_long_trains() > 0.75, "long trains again")

@@ -127,6 +127,7 @@ class Campaign(HostsTest):
             plan = self.draw(chance, kept) if count < FAULTY_ALLOCATIONS else []
             left = {file.name: file.read_text() for file in self.folder.glob("series.?")}
             others = self.find_others()
+            others_left = [file.read_text() for file in others]
             job, struck = self.allocate(disk, plan)
             print(f"seed {seed}: status {job.finish()} after {struck}", flush=True)
             told = f"\nafter {struck}:\n{job.text}"
@@ -152,6 +153,12 @@ class Campaign(HostsTest):
             for file in self.find_others() - others:
                 if ".cut-" in file.name:
                     self.assertTrue(others and count > 0, f"a needless {file.name}" + told)
+                    if kept > 0:
+                        cut = file.read_text()
+                        self.assertTrue(cut and any(text.endswith(cut) for text in others_left),
+                                        f"a needless {file.name}" + told)
+                        self.assertIn(cut, series_to(STEPS).removeprefix(series_to(kept)),
+                                      f"a wrong {file.name}" + told)
                     file.unlink()
             series = [file.read_text() for file in self.folder.glob("series.?")]
             self.assertTrue(kept == 0 or len(series) == RANKS, "a missing series" + told)

@@ -210,7 +210,7 @@ class Renames(OutputTest):
         self.folder = copy
         self.succeeds(self.model("restore months=shifted:3", WITH_FOLDER))
         for path in copy.glob("out.cut-*"):
-            self.assertIn("\n" + path.read_text(), series(28))
+            self.assertIn("\n" + path.read_text(), "\n" + series(28).removeprefix(series(20)))
             path.unlink()
         self.assert_whole("shifted", 3)
         self.folder = first

@@ -131,6 +131,18 @@ class Repeats(ExitTest):
         self.assert_repeat(self.start("env", "-C", "/", LANDFALL, "run", *options.split(), "--",
                                       SAVER, "save=1"), "sea")
 
+    def test_also_on_a_spare_with_a_working_folder_of_its_own(self):
+        def run(node):
+            (self.folder / f"own{node}").mkdir(exist_ok=True)
+            options = (f"--nodes 2 --spare-nodes 1 --max-restarts 1 --job sea --node-rank {node} "
+                       f"--checkpoint-dir {self.dir} --rendezvous 127.0.0.1:{self.port}")
+            return self.start("env", "-C", f"own{node}", LANDFALL, "run", *options.split(), "--",
+                              SAVER, "restore", "save=1", env={"LANDFALL_TOKEN": "open sesame"})
+        for job in [run(node) for node in range(3)]:
+            self.succeeds(job)
+        for job in [run(node) for node in range(3)]:
+            self.assert_repeat(job, "sea")
+
     def test_members_with_one_command_are_told_apart_by_their_names(self):
         def member(name):
             return self.launch(f"--job {name} --checkpoint-dir {self.dir}", "sh", "-c",

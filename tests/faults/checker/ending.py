@@ -157,6 +157,12 @@ class Ending:
         return min((call.begin for call in failures + starts + held), default=-inf)
 
     @cached_property
+    def all_waiting(self) -> float:
+        """When the last rank entered the call that failed. A sender that waits longer is late."""
+        entries = (rank.first_failure.begin for rank in self.ranks if rank.first_failure)
+        return max(entries, default=inf)
+
+    @cached_property
     def bypassed_links(self) -> list[Fault]:
         """The dead links, unless together they cut a node off."""
         links = [fault for fault in self.faults if fault.spares_a_path(self.nodes)]
@@ -178,7 +184,7 @@ class Ending:
                 continue
             alike = self.bypassed_links if fault in self.bypassed_links else []
             others = sorted((f.at, f.end) for f in self.faults if f is not fault and f not in alike)
-            start = max(fault.at, fault.first_drop or -inf)
+            start = max(fault.at, min(fault.first_drop or -inf, self.all_waiting))
             if fault.kind == "drop_large":
                 start = max(start, self.first_stuck(fault))
             for begin, end in others:
