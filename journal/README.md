@@ -134,6 +134,8 @@ the code of its day, so [the manual](../docs) wins where they differ. *Replaced*
 | [directed-schedules](directed-schedules.md) | Schedules that guard a fix are directed by events, and not pinned by a seed. | |
 | [history-checker](history-checker.md) | What real runs record, so that they can be judged. | |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Whether the tests that the four rules replaced are as strict. | |
+| [review-of-changed-tests](review-of-changed-tests.md) | Whether the tests and promises that changed since 0.6.0 are as strict. | |
+| [review-of-detector](review-of-detector.md) | Schedules against five fixes of the failure detector. | |
 | [review-of-three-judges](review-of-three-judges.md) | Whether three loosened judges are right. | |
 | [flaky-tests](flaky-tests.md) | What made tests fail now and then, and whether the product or the test was wrong. | |
 | [output-design](output-design.md) | A run undoes only its own output, by one table and a journal. | |

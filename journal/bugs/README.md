@@ -22,13 +22,16 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [heavy-loss-splits-a-step-now-and-then](heavy-loss-splits-a-step-now-and-then.md) | At 40% loss, survivors split a step in one schedule of a thousand |
 | [holes-in-the-new-design-of-output](holes-in-the-new-design-of-output.md) | Holes in the new design of registered output |
 | [hosts-never-takes-rebooted-machine-back](hosts-never-takes-rebooted-machine-back.md) | `--hosts` does not start a lost launcher again |
+| [other-users-notes-folder-overwrites-private-file](other-users-notes-folder-overwrites-private-file.md) | Another user's `.landfall` made a job overwrite a private file |
 | [output-is-lost-behind-a-checkpoint-on-disk](output-is-lost-behind-a-checkpoint-on-disk.md) | Closed files were lost behind a checkpoint on disk |
 | [output-server-turns-off-step-timeout](output-server-turns-off-step-timeout.md) | An output server turns off `--step-timeout` |
 | [preload-refuses-jobs-of-different-names](preload-refuses-jobs-of-different-names.md) | The preload refuses programs whose `LANDFALL_JOB` differs |
 | [restart-runs-rebuilt-program-in-silence](restart-runs-rebuilt-program-in-silence.md) | A restart ran a program that had been built anew |
 | [short-pauses-hide-dead-link](short-pauses-hide-dead-link.md) | Short pauses of a rank hid a dead link |
 | [spare-replaces-wrong-machine-of-mpi-job](spare-replaces-wrong-machine-of-mpi-job.md) | A spare replaces the wrong machine if a job has its own numbers |
-| [starved-engine-splits-survivors](starved-engine-splits-survivors.md) | On a long path, an engine that waited for a core split the survivors |
+| [stop-requests-are-lost](stop-requests-are-lost.md) | A request to stop was forgotten, or killed ranks |
+| [stop-strands-two-jobs-that-share-a-file](stop-strands-two-jobs-that-share-a-file.md) | A stop strands two jobs that share a file |
+| [engine-without-a-core-at-its-deadline](engine-without-a-core-at-its-deadline.md) | Survivors differ if an engine waits for a core as its verdict is due |
 | [avoidable-splits-under-loss](avoidable-splits-under-loss.md) | Survivors failed different steps, where a better verdict could have agreed |
 | [burst-overflows-small-socket](burst-overflows-small-socket.md) | On a path of milliseconds, a burst may overflow a small socket buffer |
 | [busy-fortran-unit-blocks-last-flush](busy-fortran-unit-blocks-last-flush.md) | A busy Fortran unit blocked a PE's last flush |
@@ -136,7 +139,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [missing-syncs-around-checkpoints](missing-syncs-around-checkpoints.md) | Three more syncs were missing behind a checkpoint on disk |
 | [negative-steps-never-give-restarts-back](negative-steps-never-give-restarts-back.md) | No step was progress after a negative one |
 | [option-is-taken-for-a-folder](option-is-taken-for-a-folder.md) | Two slips in `--checkpoint-dir` made a folder of the wrong name |
-| [other-users-notes-folder-overwrites-private-file](other-users-notes-folder-overwrites-private-file.md) | Another user's `.landfall` made a job overwrite a private file |
 | [partial-job-counts-as-a-watch](partial-job-counts-as-a-watch.md) | A job of only some ranks counted as a watch on all of MPI's world |
 | [path-that-drops-large-datagrams-uses-all-restarts](path-that-drops-large-datagrams-uses-all-restarts.md) | A path that dropped large datagrams used all restarts |
 | [preload-copies-and-ulfm](preload-copies-and-ulfm.md) | The preload kept or made needless copies, and defeated ULFM |
@@ -155,8 +157,8 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [shutdown-ends-run-that-has-its-restart-back](shutdown-ends-run-that-has-its-restart-back.md) | SIGTERM cancelled a run whose last checkpoint gave it a restart back |
 | [slow-disk-keeps-restored-copies](slow-disk-keeps-restored-copies.md) | After a restart, a slow disk kept two more copies in memory |
 | [sound-machines-are-barred](sound-machines-are-barred.md) | A growth barred machines that were sound |
+| [starved-engine-splits-survivors](starved-engine-splits-survivors.md) | On a long path, an engine that waited for a core split the survivors |
 | [stop-behind-tee-loses-its-checkpoint](stop-behind-tee-loses-its-checkpoint.md) | The handlers of `should_stop` missed a closed pipe, and stayed in a forked child |
-| [stop-requests-are-lost](stop-requests-are-lost.md) | A request to stop was forgotten, or killed ranks |
 | [stopped-mpi-model-exits-0-without-leave](stopped-mpi-model-exits-0-without-leave.md) | A model that joined by `lf_join_mpi` and never left was a success |
 | [test-of-dead-link-started-its-clock-early](test-of-dead-link-started-its-clock-early.md) | `faults.drop_large_link` found errors late that were in time |
 | [test-of-marks-judged-the-round-trip](test-of-marks-judged-the-round-trip.md) | The tests of ECN marks failed when the machine's round trip was long |

@@ -1,19 +1,27 @@
-# Survivors differ if an engine waits for a core as its verdict is due
+# On a long path, an engine that waited for a core split the survivors
 
-**Found by** [a review](../directed-schedules.md#the-review), and shown on real processes by an independent tester (a model).
+**Found by** an independent tester (a model), part: the fixes of the core.
 
-**How it showed.** Node 2 of three died when its vote had reached only node 0. Other programs took the core of node 1's engine from 3.05 to 4.85 s. Node 1 failed a step that had succeeded on node 0, in 4 of 4 runs (P6).
-Both said "not agreed".
+**How it showed.** Dozens of jobs on paths of 200 to 620 ms shared two cores, and each lost a node. In about one of ten,
+barriers succeeded on one survivor and failed on the other. With enough cores none did.
 
-**Cause.** After a silence the whole verdict lies between 3.3 and 4.6 s, and only engines take part. One wait of under 2 s can cover that. If the engine that lacks a decision waits, its ranks give up at 4.75 s.
-If the one that has it waits, the others settle without it.
+**Cause.** Traces of the real processes showed engines that were off their cores for 0.2 to 0.3 s. On a fast network the
+alarm comes at 3.3 s, which leaves over a second for that. On a long path it comes with the lease, at 4.4 s, and two timers
+then ended the verdict:
 
-**Open.** After a crash, [the ranks now leave their engine over a second](dying-machine-costs-more-than-a-silent-one.md). For a silence these were weighed, and none was built:
+- Ranks count on from the age that their engine last showed. After a stall of 0.25 s they reached their last resort,
+  killed the engine and failed every open step. That was most of the splits.
+- The other engine took 0.35 s without a word for the end of the news.
 
-| Option | Why not |
-|---|---|
-| Ranks wait for an engine that is ready to run | Their error comes up to 1.7 s late, against P4. And it does nothing if the waiting engine is the one with the decision. |
-| A rank lends the engine its cores | It helps only if the engine is bound to other cores than the ranks, and those are free. |
-| Engines spread their confirmed decisions once any node has been silent for 1.5 s | **This is the way.** A wait that covers the verdict begins after 2.6 s, so every engine has had a turn. But ranks that give up must then find those decisions without their engine. It cannot write them to the slots before the halt: if it lost its core halfway, it would overwrite the result of a later step. So it takes a second place for a decision in each slot, and a rule for it in every call. |
+To the letter such an engine is paused, which P6 excepts. But nobody had paused it, and busy cores are no fault.
 
-**Test.** `sim.directed.starved_at_deadline`, an expected failure.
+**Fix.** Where heartbeats take 150 ms or more, ranks and members both give an engine 1 s. A longer stall is a pause.
+
+That alone made errors late: a member that has no use for news settles first, so the rest could never all hold one state,
+and waited out the second. An engine now says that it has settled, and then counts as holding any state.
+
+**Cost.** On such a path the error comes up to 0.65 s later for each hop if a member is lost during the verdict. The
+format of an alarm changed.
+
+**Test.** `sim.starved_verdict.1`: 173 of the suite's first 1,000 seeds split without the fix.
+`sim.long_path.withdrawn_member_is_not_awaited` holds the second part.
