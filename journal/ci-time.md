@@ -102,3 +102,10 @@ They save up to 9,500 processor seconds, or 300 s, on a second run. The key of a
 `clang -frewrite-includes`, which keeps comments, macros and skipped branches, and looks up each header anew. After a pass, each of
 these made the file fail as it should: a bad name in a header, an unused macro, a `NOLINT` that was overwritten, a new header that
 hid an old one, a changed and a new `.clang-tidy`, and another `-std`. A second clone hit both caches.
+
+## The presets in turn
+
+Three presets side by side made CI refuse three of four changes: tests that judge times failed now and then. The model had counted cores, and missed that Linux gives each session an equal share of them.
+The fault tests share CTest's session, while the launchers' tests have one for each launcher. So the fault tests starved on a machine that seemed to have room.
+
+The presets now run in turn, and in each the tests that judge times run before the rest. That gives up the aim of 15 minutes, for about 30.
