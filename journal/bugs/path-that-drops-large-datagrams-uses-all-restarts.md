@@ -12,4 +12,6 @@
 
 **Cost.** The launchers try again and again while the path lasts.
 
-**Test.** `restart.data_network.NarrowPaths`.
+**The first whole CI** failed on the expected failure of a dead pair behind a firewall. It had left out `--port`, and without that option this fix mends it. It now has both forms.
+
+**Test.** `restart.data_network.NarrowPaths` and `restart.LastRestart.IsNotUsedByADoubtfulLink`.

@@ -562,8 +562,12 @@ TEST(KnownIssues, ACheckpointThatAllSurvivorsStoredHidesTheOneBefore) {
 }
 
 /// Ranks 0 and 1 cannot reach each other, and a firewall drops every probe.
-TEST(KnownIssues, ADeadPairThatNoProbeShowsUsesUpRestarts) {
+Job job_with_a_hidden_dead_pair(bool has_fixed_ports) {
   Job job(1);
+  job.launchers.clear();
+  job.rules.has_fixed_ports = has_fixed_ports;
+  for (const int rank : {0, 1, 2, 3}) job.boot(rank);
+  job.run_for(10s);
   for (int attempt = 0; attempt < 2; ++attempt) {
     for (int rank = 0; rank < 3; ++rank) {
       job.launchers[rank].links().note_data_network({.doubtful = {1, 2, 3, 4}});
@@ -574,6 +578,15 @@ TEST(KnownIssues, ADeadPairThatNoProbeShowsUsesUpRestarts) {
     }
     job.run_for(10s);
   }
+  return job;
+}
+
+TEST(LastRestart, IsNotUsedByADoubtfulLink) {
+  EXPECT_EQ(job_with_a_hidden_dead_pair(false).phase(3), LauncherPhase::running);
+}
+
+TEST(KnownIssues, ADeadPairThatNoProbeShowsUsesUpRestarts) {
+  const Job job = job_with_a_hidden_dead_pair(true);
   EXPECT_TRUE(job.launchers[0].status().cause.ends_with("no restart is left (--max-restarts 1)"));
   EXPECT_EQ(job.launchers[3].status().history.ballot, 0);
 }
