@@ -1,6 +1,7 @@
 # A review of five fixes of the failure detector
 
-**By** an independent checker (a model), who read `9f4c1132` to `571e2380` against their arguments. Nothing was built or run. So every schedule here is a prediction, and the three scripts have never run.
+**By** an independent checker (a model), who read `9f4c1132` to `571e2380` against their arguments. Nothing was built or run. So every schedule here was a prediction.
+The scripts of 1, 2 and 4 were run later. All three failed, and passed on 0.6.0. So `a2832421` was reverted. Schedule 4 is open, with 5.69 s against 4.60.
 
 | Commit | Change | Verdict |
 |---|---|---|

@@ -11,6 +11,6 @@ peer that came earlier in the pass took the turn, and the silence began again.
 **Fix.** A turn that runs out while the socket's timers are overdue is kept for that pass.
 
 **What is left.** A stop of over 0.5 s, of any process on either node, also starts the count again. That is meant: the 5 s hold while nothing else is wrong, and the link may have worked just during the stop.
-The histories of the failed run were not kept, so it may have been that. For a rank that [has since been mended](short-pauses-hide-dead-link.md).
+The histories of the failed run were not kept, so it may have been that.
 
 **Test.** `unit.FiveEndpoints.ALatePassForgetsNoSilence`, which finds 360 ms of silence without the fix.

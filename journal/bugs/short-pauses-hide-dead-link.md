@@ -6,7 +6,9 @@
 
 **Cause.** A call's probes show nothing while either of its ranks is paused, and the link may have worked just then. So each pause [began the count anew](../lease.md), to keep P7.
 
-**Fix.** Once a wait has gone unanswered for 0.35 s in which both ends were heard, the link is suspect. If a rank or lane then misses its beats, which heartbeats tell all nodes,
+**Open. The fix below was reverted.** [A review](../review-of-detector.md) predicted three schedules in which it ends a healthy job. Two were run on real processes: it ended 4 of 4 and 3 of 3 jobs, and 0.6.0 none. The review has remedies, and the argument for P7 below is wrong.
+
+**The attempt** (`a2832421`). Once a wait has gone unanswered for 0.35 s in which both ends were heard, the link is suspect. If a rank or lane then misses its beats, which heartbeats tell all nodes,
 the engine probes that link itself, at full size, and the other engine answers. Both run while their ranks are paused. Without a pause nothing is sent, and nothing changes.
 The link is dead if no answer has come for the silence limit, up to a proof of the other node, and three more proofs have come. Either end can find that, also while its own rank is paused.
 

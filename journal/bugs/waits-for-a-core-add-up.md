@@ -22,3 +22,5 @@ If the control thread loses its core first, the others see both waits as one sil
 **Left.** A proof that must pass several engines can still meet a wait in each. It takes all of its ways at once. 256×2 on two cores was not run again.
 
 **Tests.** `sim.directed.starved_in_turn` and `starved_for_good`, each of which fails without its part, and `unit.LateThreads`.
+
+**Open.** The fix makes [one error late](../review-of-detector.md#schedules): 5.69 s if a rank loses its core and its node is then lost, where it was 4.60 s. It was kept, since the bug needs no fault.

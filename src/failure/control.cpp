@@ -70,7 +70,6 @@ void Control::receive(Bytes bytes, Duration waited) {
     if (!inquiries_.receive(payload)) counts_.rejected.add();
     return;
   }
-  if (header.kind == Kind::link_test) return on_link_test(sender, payload);
   const Time arrived = now_ - waited;
   waited = std::max(waited, Duration{});
   if (header.kind == Kind::heartbeat || header.kind == Kind::alarm) {
@@ -182,7 +181,7 @@ bool Control::finish() {
   }
   if (!is_choked()) send_heartbeat(lease_.take_askers());
   if (!agreement_.raised() && !leaving_) {
-    if (const std::optional<Cause> cause = diagnose(node_, lease_, link_tests_)) raise(*cause);
+    if (const std::optional<Cause> cause = diagnose(node_, lease_)) raise(*cause);
   }
   if (agreement_.raised()) {
     settle();
@@ -220,23 +219,6 @@ void Control::beat() {
   for (const int contact : contacts_)
     node_.status.loses_heartbeats[contact].store(may_hurry && lease_.loses_heartbeats(contact));
   if (may_hurry && lease_.is_beside_dead_link()) next_half_beat_ = now_ + kBeatPeriod / 2;
-  post_link_test(link_tests_.beat(lease_, may_hurry && !leaving_), LinkTests::Word::probe);
-}
-
-/// They take no numbers, since a gap in those of heartbeats would pass for a loss.
-void Control::post_link_test(std::span<const int> nodes, LinkTests::Word word) {
-  if (nodes.empty()) return;
-  std::vector<std::byte> message(word == LinkTests::Word::probe ? egress_.sure_payload() : 1);
-  message[0] = static_cast<std::byte>(word);
-  const Bytes kept = egress_.keep(message);
-  for (const int node : nodes) egress_.send(node, {.kind = Kind::link_test}, kept);
-}
-
-void Control::on_link_test(int sender, Bytes payload) {
-  const std::optional<LinkTests::Word> word = take<LinkTests::Word>(payload);
-  if (word == LinkTests::Word::answer) link_tests_.on_answer(sender, lease_.clock().now());
-  if (word == LinkTests::Word::probe && !agreement_.raised())
-    post_link_test({&sender, 1}, LinkTests::Word::answer);
 }
 
 void Control::inquire() {

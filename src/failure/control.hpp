@@ -4,7 +4,6 @@
 
 #include "failure/failure_agreement.hpp"
 #include "failure/inquiries.hpp"
-#include "failure/link_tests.hpp"
 #include "failure/node_lease.hpp"
 #include "failure/overflow_meter.hpp"
 #include "transport/udp/queue_meter.hpp"
@@ -59,8 +58,6 @@ class Control {
   void beat_urgently();
   void beat_sparingly();
   void inquire();
-  void post_link_test(std::span<const int> nodes, LinkTests::Word word);
-  void on_link_test(int sender, Bytes payload);
   void forget_old_decisions();
   void send_heartbeat(std::span<const int> nodes);
   bool is_choked() const { return agreement_.pace().is_choked(); }
@@ -95,7 +92,6 @@ class Control {
   NodeLease lease_;
   FailureAgreement agreement_;
   Inquiries inquiries_{node_};
-  LinkTests link_tests_{node_};
   Random jitter_;
   std::uint64_t posted_ = 0;  ///< Numbers heartbeats and alarms, for the QueueMeter.
   Time now_;

@@ -70,13 +70,10 @@ class Diagnosis {
     for (const Vitals::Wait& wait : lease_.vitals().waits()) {
       if (!lease_.shows_dead_link(wait, limit_)) continue;
       if (wait.is_on_fabric) return blame_fabric(wait.node);
-      return blame_link(wait.node);
+      return blame_node(wait.node, "has not answered full-size datagrams from node {}",
+                        node_.index);
     }
     return std::nullopt;
-  }
-
-  Cause blame_link(int node) const {
-    return blame_node(node, "has not answered full-size datagrams from node {}", node_.index);
   }
 
   std::optional<Cause> find_lost_alarm() const {
@@ -136,14 +133,13 @@ Cause blame_dead_engine(const JobMap& job, int node) {
           to_text(fmt::format("the engine of {} died", name_node(job, node)))};
 }
 
-std::optional<Cause> diagnose(const Node& node, const NodeLease& lease, const LinkTests& links) {
+std::optional<Cause> diagnose(const Node& node, const NodeLease& lease) {
   const Diagnosis diagnosis(node, lease);
   for (const auto find :
        {&Diagnosis::find_ended_rank, &Diagnosis::find_local_silence,
         &Diagnosis::find_remote_silence, &Diagnosis::find_dead_link, &Diagnosis::find_lost_alarm}) {
     if (std::optional<Cause> cause = (diagnosis.*find)()) return cause;
   }
-  if (const std::optional<int> other = links.dead_link()) return diagnosis.blame_link(*other);
   return std::nullopt;
 }
 

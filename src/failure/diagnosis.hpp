@@ -1,6 +1,6 @@
 #pragma once
 
-#include "failure/link_tests.hpp"
+#include "failure/node_lease.hpp"
 
 namespace landfall {
 
@@ -8,7 +8,7 @@ namespace landfall {
 ///
 /// P4 needs only the rule that the lease has run out. The others come sooner, and name the cause
 /// better.
-std::optional<Cause> diagnose(const Node& node, const NodeLease& lease, const LinkTests& links);
+std::optional<Cause> diagnose(const Node& node, const NodeLease& lease);
 
 Cause blame_dead_engine(const JobMap& job, int node);
 

@@ -3,7 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "failure/last_pause.hpp"
 #include "failure/overload.hpp"
 
 namespace landfall {
@@ -29,10 +28,7 @@ struct Heartbeat {
     // The job's latest Vitals::Pause that was not harmless.
     Time paused_since{};
     Time paused_until{};
-    std::uint16_t paused_rank = 0;
-    // See LastPause.
-    std::uint8_t since_engine_paused = LastPause::kLongAgo;
-    std::uint8_t since_rank_paused = LastPause::kLongAgo;
+    std::int32_t paused_rank = 0;
     /// For so many kAgeUnit, some vote is still taken to be overdue.
     std::uint16_t overdue_vote = 0;
     std::uint16_t missed_contact = 0;  ///< 1 + one that it hears of only through others, or 0.

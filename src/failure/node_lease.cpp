@@ -46,7 +46,7 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, const HeartbeatTrip& tri
   const Heartbeat::Head& head = heartbeat->head;
   if (head.first + heartbeat->entries.size() / sizeof(Entry) > proofs_.size() + leavers_.size())
     return false;
-  if (head.paused_rank >= node_.job.ranks) return false;
+  if (head.paused_rank < 0 || head.paused_rank >= node_.job.ranks) return false;
 
   clock_.merge(head.sent);
   overload_.merge(head.overload);
@@ -55,8 +55,6 @@ bool NodeLease::on_heartbeat(int sender, Bytes payload, const HeartbeatTrip& tri
     pause_ = {head.paused_since, head.paused_until, head.paused_rank};
   overdue_vote_until_ =
       std::max(overdue_vote_until_, head.sent.job + head.overdue_vote * Heartbeat::kAgeUnit);
-  engine_pause_.merge(head.since_engine_paused, head.sent.job);
-  rank_pause_.merge(head.since_rank_paused, head.sent.job);
   if (head.missed_contact == node_.index + 1)
     in_touch_[sender].cut_until =
         std::max(in_touch_[sender].cut_until, head.sent.job + kLongestLoss);
@@ -126,7 +124,7 @@ void NodeLease::beat(bool is_undecided) {
     const Time heard = std::min(proofs_[node], proofs_[node_.index]);
     // A node behind a new queue takes itself for deaf, until it sees the queue.
     if (heard - std::exchange(touch.until, heard) > kLongestLoss + queue()) touch.since = heard;
-    touch.answerable = std::min(heard, answerable_by(node));
+    touch.answerable = std::min({heard, proofs_[node] - queue(), clock_.now() - 2 * queue()});
     // Lanes count their waits through a suspension, and the job's clock does not.
     if ((marks_[node] & Heartbeat::kBehind) != 0 || overload_.is_behind() || is_suspended_ ||
         is_silent(node))
@@ -200,8 +198,6 @@ bool NodeLease::is_silent(int node) const {
 
 bool NodeLease::renew_sign_of_life() {
   if (victim_heard_) return false;
-  engine_pause_.note(clock_.now() - vitals_.since_own_outage());
-  if (vitals_.longest_absence() > 5 * kBeatPeriod / 2) rank_pause_.note(clock_.now());
   const Time before = std::exchange(sign_of_life_, vitals_.sign_of_life(clock_));
   if (node_.job.nodes == 1) proofs_[0] = std::max(proofs_[0], sign_of_life_);
   if (node_.job.nodes != 1) echo_.on_sign(sign_of_life_, clock_);
@@ -223,8 +219,7 @@ std::vector<std::vector<std::byte>> NodeLease::heartbeat(std::size_t most_bytes)
   return Heartbeat::write(
       {clock_.reading(), sign_of_life_, overload_.news(), 0, vitals_.is_hearing(), is_unheard(),
        marks, victim_heard_.has_value(), overload_.hears_late(), circle_.greets(), pause_.since,
-       pause_.until, static_cast<std::uint16_t>(pause_.rank), engine_pause_.age(clock_.now()),
-       rank_pause_.age(clock_.now()), overdue_vote, missed_contact_},
+       pause_.until, pause_.rank, overdue_vote, missed_contact_},
       table, most_bytes);
 }
 
@@ -391,19 +386,6 @@ std::optional<Vitals::Pause> NodeLease::pause_behind(int node) const {
 /// The wait counts from when both ends were last in touch and reading.
 Time NodeLease::began(const Vitals::Wait& wait) const {
   return std::max(in_touch_[wait.node].since, clock_.now() - wait.length);
-}
-
-std::optional<Time> NodeLease::unanswered_since(const Vitals::Wait& wait) const {
-  const Time since = std::max(began(wait), last_overload_);
-  const Time until = in_touch_[wait.node].answerable;
-  if (allowance_ != Duration{} || wait.is_on_fabric || until - since < kLongestGap ||
-      clock_.now() - until > kUsualAge)
-    return std::nullopt;
-  return since;
-}
-
-Time NodeLease::answerable_by(int node) const {
-  return std::min(proofs_[node] - queue(), clock_.now() - 2 * queue());
 }
 
 bool NodeLease::shows_dead_link(const Vitals::Wait& wait, Duration limit) const {

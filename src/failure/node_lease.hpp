@@ -82,14 +82,6 @@ class NodeLease {
   std::optional<Vitals::Pause> pause_behind(int node) const;
   /// Whether `wait` has gone on for `limit` with nothing else to explain it.
   bool shows_dead_link(const Vitals::Wait& wait, Duration limit) const;
-  /// Since when it has, if that is for longer than a probe takes, and up to now.
-  std::optional<Time> unanswered_since(const Vitals::Wait& wait) const;
-  /// What left for the engine of `node` by then has had time to be answered.
-  Time answerable_by(int node) const;
-  /// The end of the last pause of any engine, as far as it bears on the proofs that have come.
-  Time engines_run_since() const { return engine_pause_.date(); }
-  /// When a rank or lane of any node was last seen not to run.
-  Time ranks_run_since() const { return rank_pause_.date(); }
   /// Whether some node is missing a vote, while some node does not keep up with a socket or
   /// the network is overloaded.
   bool may_hold_up_a_vote(bool port_overflows) const;
@@ -169,8 +161,6 @@ class NodeLease {
   Time last_beat_;
   Time last_overload_;
   Time last_news_;
-  LastPause engine_pause_{node_.job.silence};
-  LastPause rank_pause_{node_.job.silence};
   Time passed_by_all_;
   Time sign_of_life_;
   Time newest_;                ///< When the newest heartbeat was sent.

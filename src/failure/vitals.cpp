@@ -165,11 +165,4 @@ std::vector<Vitals::Wait> Vitals::waits() const {
   return waits;
 }
 
-Duration Vitals::longest_absence() const {
-  Time oldest = engine_.until;
-  for (const Rank& rank : ranks_) oldest = std::min(oldest, rank.run.worked);
-  for (const Run& lane : lanes_) oldest = std::min(oldest, lane.worked);
-  return engine_.until - oldest;
-}
-
 }  // namespace landfall

@@ -58,8 +58,6 @@ class Vitals {
   std::optional<int> stuck_lane(Duration limit) const;
   /// The longest wait of each rank and lane that runs, and so can read an answer.
   std::vector<Wait> waits() const;
-  /// The longest for which a rank or lane has not run, up to now.
-  Duration longest_absence() const;
 
  private:
   /// The last stretch of time for which something has worked without an outage.

@@ -60,9 +60,6 @@ schedule(crash_before_vote P5 verdict_presumes_nothing)
 
 schedule(step_after_rest "P[47]" spent_vote_is_excused excuse_ends_with_a_need)
 schedule(put_over_dead_link P4 put_needs_its_link)
-schedule(dead_link_beside_pauses "this never happened" engines_test_links)
-schedule(cuts_around_rank_pause P7 answer_ends_a_test)
-schedule(cuts_around_node_pause P7 pause_of_engine_is_told)
 
 schedule(vote_of_pair_behind_data P6 confirmation following doubts_for_the_lost)
 schedule(vote_behind_data P6 following doubts_for_the_lost)

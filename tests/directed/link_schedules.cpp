@@ -55,57 +55,9 @@ void put_over_dead_link(Play& play) {
   play.program.put(0, 1, 8);
 }
 
-/// The link between node 0 and any other dies, and `step` needs it. Returns the cut.
-Event& need_dead_link(Play& play, int other, int step, Duration length) {
-  Event& cut = play.later(play.all_joined(), 1s).then([&play, other, length] {
-    play.strike({.type = sim::Fault::Type::cut_link, .rank = 0, .other = other, .length = length});
-  });
-  for (const int node : play.all_nodes()) play.program.await(node, cut.number);
-  play.program.run(step);
-  play.program.compute(10s);
-  return cut;
-}
-
-void pause(Play& play, const Event& event, sim::Fault::Type type, int node, Duration length) {
-  play.when("a pause begins", [&event] { return event.has_happened(); }).then([=, &play] {
-    play.strike({.type = type, .rank = node, .length = length});
-  });
-}
-
-/// Ranks at both its ends have harmless pauses meanwhile.
-void dead_link_beside_pauses(Play& play) {
-  const int other = play.dice.between(1, play.nodes() - 1);
-  const int step = play.program.exchange({0, other}, Pattern::alltoall);
-  const Event& cut = need_dead_link(play, other, step, sim::Fault::kForever);
-  pause(play, play.later(cut, 1200ms), sim::Fault::Type::pause_rank, 0, 900ms);
-  pause(play, play.later(cut, 2500ms), sim::Fault::Type::pause_rank, other, 1900ms);
-  const Event& limit = play.later(cut, 4500ms);
-  play.when("an end has halted in time", [&play, &limit, other] {
-    return !limit.has_happened() && (play.has_halted(0) || play.has_halted(other));
-  });
-}
-
-/// Between two harmless cuts, the link works only while one of its ends is paused. An earlier
-/// pause has set the engines to test it.
-template <sim::Fault::Type kPause>
-void cuts_around_pause(Play& play) {
-  play.scenario.must_succeed = true;
-  play.scenario.forced_driver = Driver::ranks;  // Lanes would answer for a paused rank.
-  const int other = play.dice.between(1, play.nodes() - 1);
-  const Event& cut = need_dead_link(play, other, play.program.barrier({0, other}), 1900ms);
-  pause(play, play.later(cut, 900ms), sim::Fault::Type::pause_rank, other, 500ms);
-  pause(play, play.later(cut, 1700ms), kPause, other, 1s);
-  play.later(cut, 2500ms).then([&play, other] {
-    play.strike({.type = sim::Fault::Type::cut_link, .rank = 0, .other = other, .length = 1900ms});
-  });
-}
-
 constexpr Schedule kSchedules[] = {
     {"step_after_rest", 3, 9, step_after_rest},
     {"put_over_dead_link", 3, 9, put_over_dead_link},
-    {"dead_link_beside_pauses", 3, 16, dead_link_beside_pauses},
-    {"cuts_around_rank_pause", 3, 16, cuts_around_pause<sim::Fault::Type::pause_rank>},
-    {"cuts_around_node_pause", 3, 16, cuts_around_pause<sim::Fault::Type::pause_node>},
 };
 
 }  // namespace

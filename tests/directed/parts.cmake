@@ -33,9 +33,6 @@ part(spent_vote_is_excused transport/udp/connection_probes.cpp "highest == Stake
 part(put_needs_its_link transport/udp/connection_probes.cpp "piece.kind == Kind::cancel" "true")
 part(excuse_ends_with_a_need transport/udp/connection_probes.cpp "highest == Stake::needed"
      "highest == Stake::needed && excused_at_ == Time{}")
-part(engines_test_links failure/link_tests.cpp "!may_probe" "true")
-part(answer_ends_a_test failure/link_tests.cpp "tests_.erase(node) != 0" "false")
-part(pause_of_engine_is_told failure/node_lease.cpp "engine_pause_.merge(head.since_engine_paused, head.sent.job)" "void()")
 
 # A decision does not depend on the node that has it.
 part(confirmation vote/ballot.cpp "decision.header.needs_confirmation != 0" "false")

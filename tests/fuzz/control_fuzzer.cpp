@@ -33,9 +33,7 @@ Message draw_payload(FuzzedDataProvider& input) {
           .greets = flag(),
           .paused_since = date(),
           .paused_until = date(),
-          .paused_rank = draw<std::uint16_t>(input, 7),
-          .since_engine_paused = draw<std::uint8_t>(input, 255),
-          .since_rank_paused = draw<std::uint8_t>(input, 255),
+          .paused_rank = draw<std::int32_t>(input, 7),
           .overdue_vote = draw<std::uint16_t>(input, 600),
           .missed_contact = flag()};
       append(payload, bytes_of(head));

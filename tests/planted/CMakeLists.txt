@@ -157,8 +157,7 @@ plant(verdict_lingers_past_the_deadline CAUGHT_AS P4 SUITES returning_engine EDI
       failure/control.cpp "agreement_.is_final()" "false")
 
 plant(dead_link_goes_unnoticed CAUGHT_AS P4 SUITES faults EDITS
-      failure/diagnosis.cpp "!lease_.shows_dead_link(wait, limit_)" "true"
-      failure/link_tests.cpp "test.overdue_proofs >= kTellingProofs" "false")
+      failure/diagnosis.cpp "!lease_.shows_dead_link(wait, limit_)" "true")
 
 plant(farewell_never_needs_its_link CAUGHT_AS P4 SUITES dropped_plan EDITS
       vote/inboxes.cpp "if (is_unawaited_farewell(*vote))" "if (vote->is_farewell())")

@@ -32,9 +32,7 @@ class LeaseOfNode : public testing::Test {
     lane_.late.add();
     lane_.late_ms.add(delay / 1ms);
   }
-  bool is_alarmed() const {
-    return diagnose(fake_.node, lease_, LinkTests(fake_.node)).has_value();
-  }
+  bool is_alarmed() const { return diagnose(fake_.node, lease_).has_value(); }
 
   FakeNode fake_{0, 3};
   Time started_ = fake_.now;
@@ -214,9 +212,9 @@ TEST_F(LeaseOfNode, AllowsForStartUpOnlyUntilAnEngineHasBeenHeard) {
   run(10s, beat);
   starting.on_heartbeat(1, Heartbeat::write({}, std::vector(3, Heartbeat::kUnknownAge), 1024)[0]);
   run(2900ms, beat);
-  EXPECT_FALSE(diagnose(fake_.node, starting, LinkTests(fake_.node)));
+  EXPECT_FALSE(diagnose(fake_.node, starting));
   run(100ms, beat);
-  const Cause cause = diagnose(fake_.node, starting, LinkTests(fake_.node)).value_or(Cause{});
+  const Cause cause = diagnose(fake_.node, starting).value_or(Cause{});
   EXPECT_EQ(cause.code, Code::node_silent);
   EXPECT_EQ(cause.node, 1);
 }

@@ -30,7 +30,6 @@ enum class Kind : std::uint8_t {
   status,    ///< Between the status threads of two engines: see Survey.
   inquiry,   ///< See Inquiries.
   detour,  ///< See UdpDetours. On a socket it carries a fabric's datagram, and on a fabric a hail.
-  link_test,  ///< See LinkTests.
 };
 
 enum Flag : std::uint8_t {
