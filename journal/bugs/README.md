@@ -28,6 +28,8 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [preload-refuses-jobs-of-different-names](preload-refuses-jobs-of-different-names.md) | The preload refuses programs whose `LANDFALL_JOB` differs |
 | [restart-runs-rebuilt-program-in-silence](restart-runs-rebuilt-program-in-silence.md) | A restart ran a program that had been built anew |
 | [short-pauses-hide-dead-link](short-pauses-hide-dead-link.md) | Short pauses of a rank hid a dead link |
+| [should-stop-delays-end-of-failed-mpi-job](should-stop-delays-end-of-failed-mpi-job.md) | `should_stop` delays the end of a failed MPI job |
+| [waits-for-a-core-add-up](waits-for-a-core-add-up.md) | Waits for a core added up to a false silence |
 | [spare-replaces-wrong-machine-of-mpi-job](spare-replaces-wrong-machine-of-mpi-job.md) | A spare replaces the wrong machine if a job has its own numbers |
 | [stop-requests-are-lost](stop-requests-are-lost.md) | A request to stop was forgotten, or killed ranks |
 | [stop-strands-two-jobs-that-share-a-file](stop-strands-two-jobs-that-share-a-file.md) | A stop strands two jobs that share a file |
@@ -166,7 +168,6 @@ The [known issues](../../docs/known-issues.md) say how to avoid them, or link to
 | [twins-beside-shutdowns](twins-beside-shutdowns.md) | Launchers that were started twice, beside shutdowns and cuts, gave up or waited for good |
 | [unreadable-program-escapes-its-launcher](unreadable-program-escapes-its-launcher.md) | A program that its user may only execute escaped its launcher |
 | [verdict-not-agreed-after-a-million-teams](verdict-not-agreed-after-a-million-teams.md) | No verdict was agreed after a million teams |
-| [waits-for-a-core-add-up](waits-for-a-core-add-up.md) | Waits for a core added up to a false silence |
 | [wide-periodic-halo-fills-memory](wide-periodic-halo-fills-memory.md) | A periodic halo without arrays and of a huge width fills the memory |
 | [writers-descriptors-lie-unread](writers-descriptors-lie-unread.md) | A folder ended a job of over 512 ranks on a machine |
 | [heir-restarts-job-that-has-left](heir-restarts-job-that-has-left.md) | An heir restarted a job that all ranks had left |

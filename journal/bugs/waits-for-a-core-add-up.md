@@ -24,3 +24,4 @@ If the control thread loses its core first, the others see both waits as one sil
 **Tests.** `sim.directed.starved_in_turn` and `starved_for_good`, each of which fails without its part, and `unit.LateThreads`.
 
 **Open.** The fix makes [one error late](../review-of-detector.md#schedules): 5.69 s if a rank loses its core and its node is then lost, where it was 4.60 s. It was kept, since the bug needs no fault.
+At a load of 57 on 32 cores, the script still ended 1 of 6 jobs, and on a quiet machine none. That was not traced.
